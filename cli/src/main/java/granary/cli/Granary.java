@@ -33,8 +33,11 @@ import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OtherProtocolException;
 import granary.protocol.port.DiskDamagedException;
+import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
+import granary.runtime.monitor.Release;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
@@ -42,6 +45,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
@@ -85,6 +89,9 @@ public final class Granary extends BaseCommand {
     private static final int HELP_COLUMNS = 100;
     private static final int UNDECODED = 0xfffd;
 
+    @Option(names = "--version", versionHelp = true, description = "Show this release's version.")
+    boolean version;
+
     private Granary() {}
 
     public static void main(String[] args) {
@@ -99,6 +106,7 @@ public final class Granary extends BaseCommand {
 
     static CommandLine commandLine() {
         var commands = new CommandLine(new Granary());
+        commands.getCommandSpec().version(Release.VERSION);
         ServiceLoader.load(CommandExtension.class)
                 .forEach(extension -> extension.addTo(commands, Granary::commandLine));
         listOptionsAsDeclared(commands);
@@ -244,6 +252,11 @@ public final class Granary extends BaseCommand {
         CommonOptions.of(command.getCommandSpec())
                 .filter(CommonOptions::json)
                 .ifPresent(common -> common.print(shown, ""));
+        if (problem instanceof OtherProtocolException
+                && command.getCommandName().equals("run")) {
+            // A node's and a gateway's units do not start again after this code.
+            return NodeProcess.UNREADABLE_DATA;
+        }
         return truthful(unanswered || ofDisk ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT, command.getCommandSpec());
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.cli.terminal.ExitCode;
 import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
+import granary.localnet.NetworkPlan;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -84,6 +85,22 @@ class UnreadableDataIT {
             assertThat(Path.of(System.getProperty("granary.root"), "deploy", unit))
                     .content()
                     .containsPattern("(?m)^RestartPreventExitStatus=" + NodeProcess.UNREADABLE_DATA + "$");
+        }
+    }
+
+    @Test
+    void aGenesisOfAnotherProtocolStopsANodeAndAGatewayForGood() throws Exception {
+        try (LocalNetwork network =
+                LocalNetwork.create(dir, new NetworkPlan(NetworkPlan.Size.SMALL, 10, 1, NetworkPlan.Signing.EACH))) {
+            String genesis = Files.readString(network.genesisFile());
+            Files.writeString(
+                    network.genesisFile(),
+                    genesis.replaceFirst("\"protocol_version\" *: *2", "\"charters\": [], \"protocol_version\": 3"));
+
+            assertThat(runUntilItStops("node", "run", "--config=" + network.configFile(NodeId.storage(0))))
+                    .contains("version 3 of the protocol");
+            assertThat(runUntilItStops("gateway", "run", "--dir", dir.toString()))
+                    .contains("version 3 of the protocol");
         }
     }
 

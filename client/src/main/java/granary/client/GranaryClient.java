@@ -242,6 +242,11 @@ public final class GranaryClient implements AutoCloseable {
         floor.accumulateAndGet(height, Math::max);
     }
 
+    /** Says why calls may go unanswered, if the client knows of a cause that waiting will not remove. */
+    public Optional<String> obstacle() {
+        return hosted.otherReleases().explanation();
+    }
+
     /** Returns the client's metrics, such as bytes sent, retries and faults caught in peers. */
     public SortedMap<String, Long> metrics() {
         return hosted.metrics();
@@ -282,7 +287,8 @@ public final class GranaryClient implements AutoCloseable {
         var future = new CompletableFuture<T>();
         long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
         Runnable unanswered =
-                () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"));
+                () -> future.completeExceptionally(new TimeoutException("no executor proved a fresh answer"
+                        + obstacle().map(words -> ". " + words).orElse("")));
         Consumer<Optional<T>> complete =
                 answer -> Thread.startVirtualThread(() -> answer.ifPresentOrElse(future::complete, unanswered));
         ask(

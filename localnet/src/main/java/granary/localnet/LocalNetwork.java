@@ -8,6 +8,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.OtherProtocolException;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.NodeStatus;
@@ -17,6 +18,7 @@ import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.OperatorClient;
 import granary.runtime.SetupException;
+import granary.runtime.link.OtherReleases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,9 +116,37 @@ public final class LocalNetwork implements AutoCloseable {
         }
         try {
             return new LocalNetwork(networkFolder, GenesisFile.read(networkFolder.genesis()), PortRange::of);
+        } catch (OtherProtocolException e) {
+            throw e;
         } catch (MalformedException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Opens a network in order to start it. If it is stopped, it is first fitted to where its folder is now. */
+    public static LocalNetwork openToResume(Path dir, Consumer<String> progress) {
+        var folder = new NetworkFolder(dir);
+        var processes = new NodeProcesses(folder);
+        if (folder.isTrial() || !folder.holdsNetwork()) {
+            return open(dir);
+        }
+        return folder.exclusively(() -> {
+            if (!processes.running(processes.nodes()).isEmpty()) {
+                return open(dir).requireThisRelease();
+            }
+            open(dir).close();
+            PortRange ports = new FolderMove(folder).adapt(progress);
+            return new LocalNetwork(folder, GenesisFile.read(folder.genesis()), _ -> ports);
+        });
+    }
+
+    private LocalNetwork requireThisRelease() {
+        if (status().stream().anyMatch(report -> report.state().equals(NodeReport.OTHER_RELEASE))) {
+            close();
+            throw new SetupException("the nodes in " + dir() + " run " + OtherReleases.IN_WORDS
+                    + ". Stop them with ./granary down, and then ./granary up resumes the ledger with this one");
+        }
+        return this;
     }
 
     /** Stops whatever runs from the folder, even if its genesis file is broken, and returns the nodes that ran. */
@@ -327,9 +358,9 @@ public final class LocalNetwork implements AutoCloseable {
         if (!mayBeRunning(node) || processes.isPaused(node)) {
             return CompletableFuture.completedFuture(silent(node));
         }
-        return operator()
-                .status(node, timeout)
-                .handle((answer, _) -> answer == null ? silent(node) : told(node, answer));
+        OperatorClient asker = operator();
+        return asker.status(node, timeout)
+                .handle((answer, _) -> (answer == null ? silent(node) : told(node, answer)).withRelease(answer, asker));
     }
 
     private NodeReport told(NodeId node, Status answer) {

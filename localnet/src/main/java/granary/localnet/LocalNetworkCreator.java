@@ -52,6 +52,7 @@ final class LocalNetworkCreator {
         Files.deleteIfExists(networkFolder.secret());
 
         KeyFile.create(networkFolder.secret(), secret);
+        new FolderMove(networkFolder).nameThisCopy();
         writeExampleKeys();
         PlanFile.write(plan, networkFolder.plan());
         var members = new DemoMembers(plan, keys);

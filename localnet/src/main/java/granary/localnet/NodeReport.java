@@ -3,6 +3,9 @@ package granary.localnet;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.Status;
+import granary.runtime.OperatorClient;
+import granary.runtime.link.OtherReleases;
 import granary.runtime.metrics.OperatorHttpServer;
 import granary.runtime.monitor.PrintableText;
 import java.nio.file.Path;
@@ -10,13 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's status, from the operating system and from the node itself.
  *
  * @param dataDir empty where only the node's owner knows it
- * @param state the state that the node reports, or else stopped, paused or unreachable
+ * @param state the state that the node reports, or else stopped, paused, unreachable or other-release
  * @param height zero if the node did not answer
+ * @param version the release that the node says it runs
  */
 public record NodeReport(
         NodeId node,
@@ -26,19 +31,48 @@ public record NodeReport(
         String state,
         long height,
         String detail,
-        SortedMap<String, Long> metrics) {
+        SortedMap<String, Long> metrics,
+        Optional<String> version) {
     public static final String STOPPED = "stopped";
     public static final String PAUSED = "paused";
     public static final String UNREACHABLE = "unreachable";
+    public static final String OTHER_RELEASE = "other-release";
 
     private static final int MAX_DETAIL_CHARS = 300;
+    private static final int MAX_VERSION_CHARS = 40;
 
     public NodeReport {
         detail = PrintableText.of(detail, MAX_DETAIL_CHARS);
+        version = version.map(told -> PrintableText.of(told, MAX_VERSION_CHARS));
+    }
+
+    /** Creates the report of a node whose release is not known. */
+    public NodeReport(
+            NodeId node,
+            OptionalLong pid,
+            Optional<Path> dataDir,
+            String address,
+            String state,
+            long height,
+            String detail,
+            SortedMap<String, Long> metrics) {
+        this(node, pid, dataDir, address, state, height, detail, metrics, Optional.empty());
+    }
+
+    /** Adds the version from the node's answer. Without an answer, it says whether another release is the reason. */
+    public NodeReport withRelease(@Nullable Status answer, OperatorClient asker) {
+        if (answer != null) {
+            return new NodeReport(
+                    node, pid, dataDir, address, state, height, detail, metrics, Optional.of(answer.version()));
+        }
+        return state.equals(UNREACHABLE) && asker.runsOtherRelease(node)
+                ? new NodeReport(
+                        node, pid, dataDir, address, OTHER_RELEASE, 0, "it runs " + OtherReleases.IN_WORDS, metrics)
+                : this;
     }
 
     public boolean hasAnswered() {
-        return !List.of(STOPPED, PAUSED, UNREACHABLE).contains(state);
+        return !List.of(STOPPED, PAUSED, UNREACHABLE, OTHER_RELEASE).contains(state);
     }
 
     /** The URL is valid on the node's own machine. A node that did not answer is taken to use the usual port. */

@@ -89,11 +89,21 @@ public final class PortRange implements AutoCloseable {
         guards.clear();
     }
 
+    boolean areFree() {
+        return ports.stream().allMatch(PortRange::isFree);
+    }
+
+    boolean areGuarded() {
+        return guards.size() == firstsOfBlocks().size();
+    }
+
     private boolean guard() {
-        List<Integer> firsts =
-                ports.stream().map(port -> port - port % BLOCK).distinct().toList();
-        firsts.forEach(port -> listen(port).ifPresent(guards::add));
-        return guards.size() == firsts.size();
+        firstsOfBlocks().forEach(port -> listen(port).ifPresent(guards::add));
+        return areGuarded();
+    }
+
+    private List<Integer> firstsOfBlocks() {
+        return ports.stream().map(port -> port - port % BLOCK).distinct().toList();
     }
 
     private static boolean isFree(int port) {

@@ -216,7 +216,7 @@ public final class Samples {
                 new ClientMessage.Lookup(3, ACCOUNT_3.key(), 2),
                 new ClientMessage.Found(3, SEAL, ACCOUNT_3.proven()),
                 new OperatorMessage.StatusRequest(3),
-                new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
+                new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L)), "1.2.3"),
                 new OperatorMessage.RootsRequest(4, 0),
                 new OperatorMessage.LastFinalRequest(6),
                 new OperatorMessage.LastFinal(6, 7, Hash.ZERO, true),

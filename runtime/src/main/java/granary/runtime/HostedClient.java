@@ -9,6 +9,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.runtime.link.LinkListener;
 import granary.runtime.link.Links;
+import granary.runtime.link.OtherReleases;
 import granary.runtime.monitor.MetricsRegistry;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
@@ -54,6 +55,10 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
     public SortedMap<String, Long> metrics() {
         return metrics.snapshot();
+    }
+
+    public OtherReleases otherReleases() {
+        return links.otherReleases();
     }
 
     /** Completes on the machine's thread after its last event: exceptionally if it, or one of its tasks, threw. */

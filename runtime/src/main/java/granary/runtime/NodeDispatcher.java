@@ -18,6 +18,7 @@ import granary.runtime.metrics.ObservedNode;
 import granary.runtime.metrics.ObservedNode.Connections;
 import granary.runtime.monitor.MetricsRegistry;
 import granary.runtime.monitor.ProcessStats;
+import granary.runtime.monitor.Release;
 import io.netty.channel.EventLoop;
 import java.util.Map;
 import java.util.Set;
@@ -129,7 +130,7 @@ final class NodeDispatcher implements LinkListener {
         if (message instanceof StatusRequest(long request)) {
             SortedMap<String, Long> snapshot = metrics.snapshot();
             ProcessStats.addTo(snapshot);
-            links.send(sender, new Status(request, status(), snapshot));
+            links.send(sender, new Status(request, status(), snapshot, Release.VERSION));
         } else if (message instanceof StateRequest) {
             links.send(sender, new OwnState(lastStatus.state()));
         } else if (message instanceof OwnState(var state) && sender instanceof NodeId node) {

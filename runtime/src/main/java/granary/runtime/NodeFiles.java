@@ -1,5 +1,6 @@
 package granary.runtime;
 
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
@@ -41,7 +42,23 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
     }
 
     public VoteMarkFile voteMark(Hash network, NodeId orderer) {
-        return new VoteMarkFile(voteMarkOutsideData(orderer), network, orderer, KeyFile.read(keyFile));
+        return new VoteMarkFile(voteMarkOutsideData(orderer), network, orderer, seedOfNotes());
+    }
+
+    /** Only a local network has this file. Each copy of its folder runs the same keys, under a name of its own. */
+    public static Path copyNameBeside(Path genesisFile) {
+        return genesisFile.resolveSibling("local-copy");
+    }
+
+    /** The machine heeds only those notes of a vote mark that were made with the same seed. */
+    private byte[] seedOfNotes() {
+        var seed = new LayoutWriter().raw(KeyFile.read(keyFile));
+        Path copyName = copyNameBeside(genesisFile);
+        try {
+            return (Files.notExists(copyName) ? seed : seed.raw(Files.readAllBytes(copyName))).toArray();
+        } catch (IOException e) {
+            throw SetupException.unreadable(copyName, e);
+        }
     }
 
     /**

@@ -207,7 +207,7 @@ public final class NodeHost implements AutoCloseable {
                         folder.setAside());
                 damaged = false;
             }
-            var opened = new GroupCommitDisk(opener.apply(folder), next, next::fail, metrics);
+            var opened = new GroupCommitDisk(openInThisFormat(), next, next::fail, metrics);
             disk = opened;
             if (!hasDiskHeader(opened::get)) {
                 LOG.warn(
@@ -218,6 +218,26 @@ public final class NodeHost implements AutoCloseable {
             loop.execute(() -> dispatcher.begin(next, host -> factory.apply(host, opened)));
         } catch (DiskFailedException | DiskDamagedException e) {
             onMachineFailed(e);
+        }
+    }
+
+    private BlockingStore openInThisFormat() {
+        BlockingStore store = opener.apply(folder);
+        try {
+            if (hasDiskHeader(store::get)) {
+                DiskHeader.upgradeOf(store::get, identity.genesis(), identity.self())
+                        .ifPresent(header -> {
+                            store.apply(List.of(header), true);
+                            LOG.info(
+                                    "{} is now in format {}, which earlier releases cannot open",
+                                    folder,
+                                    DiskHeader.FORMAT);
+                        });
+            }
+            return store;
+        } catch (RuntimeException e) {
+            store.close();
+            throw e;
         }
     }
 

@@ -11,6 +11,7 @@ import granary.runtime.disk.DataFolder;
 import granary.runtime.link.ConnectionHook;
 import granary.runtime.metrics.OperatorHttpServer;
 import granary.runtime.monitor.DefaultLogging;
+import granary.runtime.monitor.Release;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -71,13 +72,14 @@ public final class NodeProcess {
             HashWarmUp.start();
         }
         LOG.info(
-                "{} is listening on {}:{}, and for its operator on {}:{}, as process {}",
+                "{} is listening on {}:{}, and for its operator on {}:{}, as process {} of release {}",
                 self,
                 address.getHostString(),
                 address.getPort(),
                 operatorAddress.getHostString(),
                 operatorAddress.getPort(),
-                ProcessHandle.current().pid());
+                ProcessHandle.current().pid(),
+                Release.VERSION);
         Thread.currentThread().join();
     }
 

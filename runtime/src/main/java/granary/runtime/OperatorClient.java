@@ -53,6 +53,11 @@ public final class OperatorClient implements AutoCloseable {
         return ask(node, StatusRequest::new, Status.class, timeout);
     }
 
+    /** Whether the node does not answer because it runs a release that cannot link with this one. */
+    public boolean runsOtherRelease(NodeId node) {
+        return requester.otherReleases().contains(node);
+    }
+
     public CompletableFuture<Roots> roots(NodeId node, long fromHeight, Duration timeout) {
         return ask(node, request -> new RootsRequest(request, fromHeight), Roots.class, timeout);
     }

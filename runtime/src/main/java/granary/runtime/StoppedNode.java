@@ -31,7 +31,7 @@ public record StoppedNode(Genesis genesis, NodeId node, Path dataDir) {
                 if (!DiskHeader.isOn(store::get, genesis, node)) {
                     throw holdsNoData();
                 }
-                store.apply(List.of(writes), true);
+                store.apply(List.of(DiskHeader.of(genesis, node), writes), true);
             }
         } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
             throw new SetupException("cannot change the data of " + node + ": " + e.getMessage(), e);

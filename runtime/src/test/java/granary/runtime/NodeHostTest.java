@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -159,6 +160,66 @@ class NodeHostTest {
                 .hasMessageContaining("format 7000");
 
         assertThat(filesOf(NODE)).isEqualTo(before);
+    }
+
+    @Test
+    void aDiskOfTheLastFormatKeepsItsDataAndIsInThisOneBeforeItsMachineStarts() {
+        writeHeaderOfFormat(7);
+
+        Probe probe = net.start(NODE).nextIncarnation();
+
+        assertThat(probe.disk.get(new byte[2])).startsWith(0, 0, 0, 8);
+        assertThat(probe.disk.get(KEY)).isEqualTo(VALUE);
+        assertThat(hasDiskHeader(probe, NODE)).isTrue();
+    }
+
+    @Test
+    void anUpgradeWhoseWriteFailsStartsNoMachineAndIsTriedAgain() {
+        writeHeaderOfFormat(7);
+        var openings = new AtomicInteger();
+
+        Probe probe = net.start(NODE, net.dataDir(NODE), folder -> {
+                    full = false;
+                    BlockingStore store = fillable(folder);
+                    full = openings.getAndIncrement() == 0;
+                    return store;
+                })
+                .nextIncarnation();
+
+        assertThat(openings).hasValue(2);
+        assertThat(probe.disk.get(new byte[2])).startsWith(0, 0, 0, 8);
+        assertThat(probe.disk.get(KEY)).isEqualTo(VALUE);
+    }
+
+    @Test
+    void aNodeThatCannotStartLeavesItsDiskToTheLastRelease() throws IOException {
+        writeHeaderOfFormat(7);
+        Map<Path, Bytes> before = filesOf(NODE);
+
+        try (var _ = new ServerSocket(net.genesis.seat(NODE).port(), 1, InetAddress.getLoopbackAddress())) {
+            assertThatThrownBy(() -> net.start(NODE)).isInstanceOf(SetupException.class);
+        }
+
+        assertThat(filesOf(NODE)).isEqualTo(before);
+    }
+
+    @Test
+    void aFormatBeforeTheLastIsRefused() {
+        writeHeaderOfFormat(6);
+
+        assertThatThrownBy(() -> net.start(NODE))
+                .isInstanceOf(UnreadableDataException.class)
+                .hasMessageContaining("format 6");
+    }
+
+    private void writeHeaderOfFormat(int format) {
+        byte[] header = new LayoutWriter()
+                .i32(format)
+                .put(net.genesis.network())
+                .text(NODE.toString())
+                .toArray();
+        new StoppedNode(net.genesis, NODE, net.dataDir(NODE))
+                .amend(new Writes().put(new byte[2], header).put(KEY, VALUE));
     }
 
     /** A release that looked for this record elsewhere would take every disk for lost. */

@@ -115,7 +115,12 @@ public final class ClientSession implements AutoCloseable {
         return read(deadline.remaining(), query)
                 .orElseThrow(() -> new TradeException(
                         TradeException.Reason.UNANSWERED,
-                        "no executor proved a fresh answer in time. " + advice(ledger)));
+                        "no executor proved a fresh answer in time. "
+                                + obstacle().orElseGet(() -> advice(ledger))));
+    }
+
+    private synchronized Optional<String> obstacle() {
+        return clients().flatMap(client -> client.obstacle().stream()).findFirst();
     }
 
     public ProofBundle proofBundle(CommandDeadline deadline) {

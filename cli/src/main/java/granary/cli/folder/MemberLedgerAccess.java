@@ -101,8 +101,9 @@ final class MemberLedgerAccess implements LedgerAccess {
     @Override
     public List<NodeReport> status() {
         List<CompletableFuture<NodeReport>> reports = genesis.nodes().stream()
-                .map(node ->
-                        operator().status(node, STATUS_TIMEOUT).handle((answer, _) -> report(genesis, node, answer)))
+                .map(node -> operator()
+                        .status(node, STATUS_TIMEOUT)
+                        .handle((answer, _) -> report(genesis, node, answer).withRelease(answer, operator())))
                 .toList();
         return reports.stream().map(CompletableFuture::join).toList();
     }

@@ -81,6 +81,7 @@ final class ConfirmedStatus {
                 NodeStatus.State.CATCHING_UP.toString(),
                 report.height(),
                 "it says that it is ready, but has not followed the chain to height " + height,
-                report.metrics());
+                report.metrics(),
+                report.version());
     }
 }

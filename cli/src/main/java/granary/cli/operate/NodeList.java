@@ -44,7 +44,7 @@ record NodeList(NetworkOverview overview, List<NodeReport> reports) {
 
     private String table(List<NodeReport> listed) {
         TextTable table = new TextTable()
-                .row("NODE", "STATE", "HEIGHT", "BEHIND", "PID", "ADDRESS", "")
+                .row("NODE", "STATE", "HEIGHT", "BEHIND", "PID", "ADDRESS", "VERSION", "")
                 .setRight(2, 3, 4);
         for (NodeReport report : listed) {
             table.row(
@@ -56,6 +56,7 @@ record NodeList(NetworkOverview overview, List<NodeReport> reports) {
                             : overview.blocksBehind(report).orElseThrow(),
                     report.pid().isPresent() ? report.pid().getAsLong() : "-",
                     report.address(),
+                    report.version().orElse("-"),
                     report.detail());
         }
         return table.toString().stripTrailing();

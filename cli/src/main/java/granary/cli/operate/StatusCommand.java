@@ -122,6 +122,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         node.put("pid", report.pid().isPresent() ? report.pid().getAsLong() : null);
         node.put("data_dir", report.dataDir().map(Path::toString).orElse(null));
         node.put("address", report.address());
+        node.put("version", report.version().orElse(null));
         node.put("metrics", report.metricsUrl(genesis.seat(report.node())).orElse(null));
         node.put("state", report.state());
         node.put("height", report.height());

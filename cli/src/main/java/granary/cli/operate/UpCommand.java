@@ -122,7 +122,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
     }
 
     private LocalNetwork resume() {
-        LocalNetwork network = LocalNetwork.open(common.dir());
+        LocalNetwork network = LocalNetwork.openToResume(common.dir(), common::progress);
         NetworkPlan plan = network.plan();
         if (!givenOr(plan).equals(plan)) {
             network.close();

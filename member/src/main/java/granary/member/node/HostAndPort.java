@@ -2,7 +2,11 @@ package granary.member.node;
 
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Seat;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -25,8 +29,17 @@ public record HostAndPort(String host, int port) {
         return new HostAndPort(parts.group(1) == null ? parts.group(2) : parts.group(1), port);
     }
 
-    /** Looks the host up. */
+    /** Looks the host up, to listen there. Of several addresses, it takes the first that is this machine's. */
     public InetSocketAddress resolve() {
+        try {
+            for (InetAddress address : InetAddress.getAllByName(host)) {
+                if (address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null) {
+                    return new InetSocketAddress(address, port);
+                }
+            }
+        } catch (UnknownHostException | SocketException _) {
+            // Binding will fail, and say so.
+        }
         return new InetSocketAddress(host, port);
     }
 

@@ -5,6 +5,7 @@ import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.OtherProtocolException;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
@@ -68,7 +69,7 @@ public final class ProductionNode {
                     machine.apply(identity, config));
         } catch (SetupException | MalformedException e) {
             String.valueOf(e.getMessage()).lines().forEach(reason -> System.err.println("granary: " + reason));
-            System.exit(CANNOT_START);
+            System.exit(e instanceof OtherProtocolException ? NodeProcess.UNREADABLE_DATA : CANNOT_START);
         }
     }
 

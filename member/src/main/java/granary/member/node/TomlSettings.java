@@ -1,6 +1,7 @@
 package granary.member.node;
 
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.OtherProtocolException;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -73,6 +74,8 @@ public final class TomlSettings {
         return value -> {
             try {
                 return Optional.of(step.apply(value));
+            } catch (OtherProtocolException noMistakeOfTheFile) {
+                throw noMistakeOfTheFile;
             } catch (SetupException | MalformedException | InvalidPathException e) {
                 blame(key.name(), key.name() + ": " + e.getMessage());
                 return Optional.empty();

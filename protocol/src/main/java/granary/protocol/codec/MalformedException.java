@@ -6,7 +6,7 @@ import java.util.function.Supplier;
  * Thrown for bytes or values that no honest party produces. Whoever reads a peer's input catches this and blames the
  * peer.
  */
-public final class MalformedException extends RuntimeException {
+public class MalformedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public MalformedException(String problem) {

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * names the network.
  */
 public final class Genesis implements Encodable {
+    /** This is in every network's hash and in all signed bytes, so it is frozen: another would be another ledger. */
     public static final int PROTOCOL_VERSION = 2;
 
     /** Membership is fixed for now. The epoch is signed all the same, so that a change needs no new formats. */
@@ -75,6 +76,13 @@ public final class Genesis implements Encodable {
                 .distinct()
                 .map(NodeId::storage)
                 .toList();
+    }
+
+    /** Returns this same network, with its nodes at other addresses. */
+    public Genesis withAddressesOf(List<Committee> moved) {
+        var same = new Genesis(name, createdMillis, timing, capacity, members, moved, accounts);
+        MalformedException.require(same.network.equals(network), "more than the nodes' addresses has changed");
+        return same;
     }
 
     public String name() {

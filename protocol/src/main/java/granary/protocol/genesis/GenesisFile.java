@@ -91,6 +91,8 @@ public final class GenesisFile {
         byte[] json = contents(file);
         try {
             return parseSigned(json);
+        } catch (OtherProtocolException e) {
+            throw e;
         } catch (MalformedException e) {
             throw new MalformedException("the genesis file " + file + " is broken: " + e.getMessage());
         }
@@ -104,6 +106,11 @@ public final class GenesisFile {
         try {
             if (!(JSON.readTree(json) instanceof ObjectNode fields)) {
                 throw new MalformedException("it is not a JSON object");
+            }
+            // Another version's file may have other fields, so this comes before any complaint about those.
+            JsonNode version = fields.path("protocol_version");
+            if (version.isInt() && version.intValue() != Genesis.PROTOCOL_VERSION) {
+                throw new OtherProtocolException(version.intValue());
             }
             JsonNode signatures = fields.remove(SIGNATURES);
             Genesis genesis = toGenesis(JSON.treeToValue(fields, Document.class));

@@ -18,7 +18,13 @@ public sealed interface OperatorMessage extends Message {
     /** The node's host answers this request, so it is answered even while the disk is out of order. */
     record StatusRequest(long request) implements OperatorMessage {}
 
-    record Status(long request, NodeStatus status, SortedMap<String, Long> metrics) implements OperatorMessage {}
+    /** @param version the node's release, or empty if it is not hosted by one, as in the simulator */
+    record Status(long request, NodeStatus status, SortedMap<String, Long> metrics, String version)
+            implements OperatorMessage {
+        public Status(long request, NodeStatus status, SortedMap<String, Long> metrics) {
+            this(request, status, metrics, "");
+        }
+    }
 
     /** Asks a peer for its state. A node's host sends it while the node's metrics are being scraped. */
     record StateRequest() implements OperatorMessage {}

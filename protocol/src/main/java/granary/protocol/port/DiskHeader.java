@@ -5,6 +5,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,10 @@ public final class DiskHeader {
      * The version of the layout of everything on a node's disk. Raise it with any change that the last release would
      * misread. The key of this record, and the number's place at the start of its value, never change.
      */
-    public static final int FORMAT = 7;
+    public static final int FORMAT = 8;
+
+    /** The format of 0.2.0. Format 8 only adds tables, which count as empty where they are missing. */
+    public static final int OLDEST_FORMAT = 7;
 
     private static final byte[] KEY = {0, 0};
 
@@ -34,7 +38,7 @@ public final class DiskHeader {
         return new Writes().put(KEY, owner(genesis, node));
     }
 
-    /** Throws if the disk is another node's, or in another format. Neither case counts as lost data. */
+    /** Throws if the disk is another node's, or in an unknown format. Neither case counts as lost data. */
     public static boolean isOn(Disk disk, Genesis genesis, NodeId node) {
         return isOn(disk::get, genesis, node);
     }
@@ -48,6 +52,16 @@ public final class DiskHeader {
         return stored != null;
     }
 
+    /**
+     * Returns the one write that brings an older disk to this format, or empty if none is needed. It must be synced
+     * before anything else is written, so that the older release refuses the disk from then on.
+     */
+    public static Optional<Writes> upgradeOf(Lookup lookUp, Genesis genesis, NodeId node) {
+        return isOn(lookUp, genesis, node) && !Arrays.equals(lookUp.get(KEY), owner(genesis, node))
+                ? Optional.of(of(genesis, node))
+                : Optional.empty();
+    }
+
     public static Optional<Owner> ownerOf(Disk disk) {
         return Optional.ofNullable(disk.get(KEY)).map(DiskHeader::decode);
     }
@@ -55,9 +69,9 @@ public final class DiskHeader {
     private static Owner decode(byte[] stored) {
         return UnreadableDataException.decodeStored(stored, in -> {
             int format = in.i32();
-            if (format != FORMAT) {
-                throw new UnreadableDataException(
-                        "the data is in format " + format + ", and this release reads only format " + FORMAT);
+            if (format < OLDEST_FORMAT || format > FORMAT) {
+                throw new UnreadableDataException("the data is in format " + format
+                        + ", and this release reads only formats " + OLDEST_FORMAT + " to " + FORMAT);
             }
             return new Owner(Hash.read(in), NodeId.parse(new String(in.sized(), StandardCharsets.UTF_8)));
         });

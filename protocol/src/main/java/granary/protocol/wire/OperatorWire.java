@@ -36,13 +36,14 @@ final class OperatorWire {
         Operator.Builder out = Operator.newBuilder();
         return switch (message) {
             case StatusRequest(var request) -> out.setRequest(request).setStatusRequest(true);
-            case Status(var request, var status, var metrics) ->
+            case Status(var request, var status, var metrics, var version) ->
                 out.setRequest(request)
                         .setStatus(Operator.Status.newBuilder()
                                 .setState(status.state().name())
                                 .setHeight(status.height())
                                 .setDetail(status.detail())
-                                .putAllMetrics(metrics));
+                                .putAllMetrics(metrics)
+                                .setVersion(version));
             case StateRequest() -> out.setStateRequest(true);
             case OwnState(var state) -> out.setOwnState(state.name());
             case RootsRequest(var request, var fromHeight) ->
@@ -101,6 +102,6 @@ final class OperatorWire {
     private static Status decodeStatus(long request, Operator.Status in) {
         var status = new NodeStatus(
                 ProtobufFields.named(NodeStatus.State.class, in.getState()), in.getHeight(), in.getDetail());
-        return new Status(request, status, new TreeMap<>(in.getMetricsMap()));
+        return new Status(request, status, new TreeMap<>(in.getMetricsMap()), in.getVersion());
     }
 }

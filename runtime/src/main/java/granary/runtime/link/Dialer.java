@@ -6,25 +6,87 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
-/** Keeps a link to one node open, and reconnects with exponential backoff whenever it is down. */
+/**
+ * Keeps a link to one node open, and reconnects with exponential backoff whenever it is down. A name's addresses are
+ * raced, as in RFC 8305, so that one which is silent delays the others only briefly.
+ */
 final class Dialer {
     private static final long FIRST_WAIT_MILLIS = 50;
     private static final long LONGEST_WAIT_MILLIS = 800;
+    private static final long HEAD_START_MILLIS = 250;
     /** A link that ends sooner was probably refused, and does not reset the backoff. */
     private static final long SOUND_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Links links;
     private final NodeId node;
     private final Seat seat;
+    private final Function<String, List<InetAddress>> resolver;
     private final Bootstrap bootstrap;
+
+    /** Where something answered that did not become a link. These sit out for as long as another address answers. */
+    private final Set<InetAddress> misleading = new HashSet<>();
+
     private long waitMillis = FIRST_WAIT_MILLIS;
 
-    Dialer(Links links, NodeId node, Seat seat) {
+    /** One attempt at each of some addresses, until the first of them connects. */
+    private final class Race {
+        private final Deque<InetAddress> waiting;
+        private final List<Channel> connecting = new ArrayList<>();
+        private boolean won;
+
+        Race(List<InetAddress> addresses) {
+            waiting = new ArrayDeque<>(addresses);
+        }
+
+        void startNext() {
+            if (won || waiting.isEmpty() || links.isClosed()) {
+                return;
+            }
+            InetAddress address = waiting.removeFirst();
+            ChannelFuture attempt = bootstrap.connect(new InetSocketAddress(address, seat.port()));
+            connecting.add(attempt.channel());
+            attempt.addListener(_ -> onEnd(attempt, address));
+            if (!waiting.isEmpty()) {
+                var _ = links.loop().schedule(this::startNext, HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        private void onEnd(ChannelFuture attempt, InetAddress address) {
+            connecting.remove(attempt.channel());
+            if (won) {
+                return;
+            }
+            if (attempt.isSuccess()) {
+                won = true;
+                List.copyOf(connecting).forEach(Channel::close);
+                shakeHands(attempt.channel(), address);
+            } else if (!waiting.isEmpty()) {
+                startNext();
+            } else if (connecting.isEmpty()) {
+                misleading.clear();
+                links.otherReleases().remove(node);
+                dialLater();
+            }
+        }
+    }
+
+    /** @param resolver gives a host's addresses, or none if it has none. It may block for a name */
+    Dialer(Links links, NodeId node, Seat seat, Function<String, List<InetAddress>> resolver) {
+        this.resolver = resolver;
         this.links = links;
         this.node = node;
         this.seat = seat;
@@ -33,13 +95,13 @@ final class Dialer {
 
     void dial() {
         if (NetUtil.isValidIpV4Address(seat.host()) || NetUtil.isValidIpV6Address(seat.host())) {
-            connect(new InetSocketAddress(seat.host(), seat.port()));
+            connect(resolver.apply(seat.host()));
         } else {
             // Looking up a name blocks.
             Thread.startVirtualThread(() -> {
-                var address = new InetSocketAddress(seat.host(), seat.port());
+                List<InetAddress> addresses = resolver.apply(seat.host());
                 try {
-                    links.loop().execute(() -> connect(address));
+                    links.loop().execute(() -> connect(addresses));
                 } catch (RejectedExecutionException _) {
                     // The links were closed meanwhile.
                 }
@@ -47,22 +109,32 @@ final class Dialer {
         }
     }
 
-    private void connect(InetSocketAddress address) {
-        if (links.isClosed()) {
-            return;
+    static List<InetAddress> lookUp(String host) {
+        try {
+            return List.of(InetAddress.getAllByName(host));
+        } catch (UnknownHostException _) {
+            return List.of();
         }
-        ChannelFuture attempt = bootstrap.connect(address);
-        attempt.addListener(_ -> {
-            if (attempt.isSuccess()) {
-                shakeHands(attempt.channel());
-            } else {
-                dialLater();
-            }
-        });
     }
 
-    private void shakeHands(Channel channel) {
+    private void connect(List<InetAddress> addresses) {
+        if (addresses.isEmpty()) {
+            links.warn(
+                    LinkFailure.UNRESOLVED_NAMES,
+                    () -> "no link to " + node + ": the name " + seat.host() + " does not resolve");
+            dialLater();
+            return;
+        }
+        misleading.retainAll(addresses);
+        if (misleading.containsAll(addresses)) {
+            misleading.clear();
+        }
+        new Race(addresses.stream().filter(one -> !misleading.contains(one)).toList()).startNext();
+    }
+
+    private void shakeHands(Channel channel, InetAddress address) {
         long connectedNanos = System.nanoTime();
+        misleading.add(address);
         channel.closeFuture().addListener(_ -> {
             if (System.nanoTime() - connectedNanos > SOUND_LINK_NANOS) {
                 waitMillis = FIRST_WAIT_MILLIS;
@@ -73,7 +145,10 @@ final class Dialer {
                 channel,
                 links,
                 links.tls().dialing(node, channel.alloc()),
-                peer -> links.admit(peer, channel),
+                peer -> {
+                    misleading.remove(address);
+                    links.admit(peer, channel);
+                },
                 this::complain);
     }
 

@@ -36,7 +36,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         this.failed = failed;
     }
 
-    /** If the other end merely closes the connection, neither callback is called. */
+    /** If the other end merely closes the connection, or is of another release, neither callback is called. */
     static void begin(Channel channel, Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
         Transport.tune(channel);
         links.hook().opened(channel);
@@ -68,12 +68,12 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             shown = ssl.engine().getSession().getPeerCertificates()[0];
         } catch (IOException | CertificateException e) {
             failed.accept(printable(String.valueOf(e.getMessage())));
-            // A dialer finishes first. It waits, so that the other end can detect the failure too and tell its own
-            // operator.
-            long lingerMillis = ssl.engine().getUseClientMode() ? LINGER_MILLIS : 0;
-            context.channel().config().setAutoRead(false);
-            var _ = context.executor()
-                    .schedule(() -> Link.abort(context.channel()), lingerMillis, TimeUnit.MILLISECONDS);
+            turnAway(context);
+            return;
+        }
+        if (!links.tls().isAgreed(ssl)) {
+            links.foundOtherRelease(peer);
+            turnAway(context);
             return;
         }
         Channel channel = context.channel();
@@ -90,6 +90,13 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         } else {
             admit.run();
         }
+    }
+
+    /** A dialer finishes first. It waits, so that the other end can detect the failure too and tell its own operator. */
+    private void turnAway(ChannelHandlerContext context) {
+        long lingerMillis = ssl.engine().getUseClientMode() ? LINGER_MILLIS : 0;
+        context.channel().config().setAutoRead(false);
+        var _ = context.executor().schedule(() -> Link.abort(context.channel()), lingerMillis, TimeUnit.MILLISECONDS);
     }
 
     private MemberChallenge challenge(ClientId client, Certificate shown, Runnable admit) {

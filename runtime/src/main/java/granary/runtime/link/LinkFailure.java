@@ -6,6 +6,8 @@ import java.util.Locale;
 enum LinkFailure {
     REFUSED_CONNECTIONS("If it is not a member's, shut it out with the firewall"),
     FAILED_DIALS("Check that address in genesis, and ask its owner which key runs there"),
+    UNRESOLVED_NAMES("Check that name in genesis, and this machine's DNS"),
+    OTHER_RELEASES("Upgrade whichever is older, as CHANGELOG.md says"),
     UNANSWERED_CHALLENGES("Unless the member's key signs again, its links will end within two days or so"),
     DROPPED_LINKS("It may connect again; if this goes on, tell its owner"),
     EVICTED_LINKS("It may connect again; if this goes on, tell its owner that it is too slow"),

@@ -32,8 +32,11 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Tls {
     private static final long HANDSHAKE_MILLIS = 20_000;
 
-    /** Raise this to keep out earlier builds that speak the same protocol, as when a payer's ids change their layout. */
-    private static final int REVISION = 1;
+    /**
+     * Raise this when a release cannot work with the last one's nodes or clients. The protocol's version is in the
+     * network's hash, and so never changes. Revision 1 was that of 0.2.0, whose payers know no payment keys.
+     */
+    private static final int REVISION = 2;
 
     private final Map<NodeId, SslContext> dialing = new HashMap<>();
     private final LinkKey own;
@@ -95,10 +98,12 @@ final class Tls {
 
     /** Returns the peer that the finished handshake authenticated. */
     Peer peerOf(SslHandler handler) throws SSLPeerUnverifiedException, CertificateException {
-        if (!protocol.equals(handler.applicationProtocol())) {
-            throw new SSLPeerUnverifiedException("it did not name this network, or is of another build");
-        }
         return pinned.ownerOf(handler.engine().getSession().getPeerCertificates());
+    }
+
+    /** Whether both ends named the same link. A peer whose certificate is for this network can differ only in its release. */
+    boolean isAgreed(SslHandler handler) {
+        return protocol.equals(handler.applicationProtocol());
     }
 
     private SslContext finish(SslContextBuilder builder, PinnedKeys trusted) {

@@ -1,0 +1,101 @@
+package granary.localnet;
+
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.SignedGenesis;
+import granary.runtime.NodeFiles;
+import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Fits a stopped network to the place where its folder is now, which may be a copy or on another machine.
+ *
+ * <p>A copy of the whole folder is a ledger of its own from then on, since all its nodes went back together. So each copy
+ * has a name, under which the machine remembers its vote marks. Otherwise all the orderers of the copy that ran less
+ * lately would take themselves for restored, and none could vote. One node that is restored within a copy is noticed as
+ * ever.
+ */
+record FolderMove(NetworkFolder folder) {
+    /** The secret is never written again, so its inode and the time of its last change tell one copy from another. */
+    void nameThisCopy() throws IOException {
+        replace(nameFile(), nameOfThisCopy());
+    }
+
+    /** Returns the network's ports, which are new ones if something else has taken any. Hold the folder's lock. */
+    PortRange adapt(Consumer<String> progress) throws IOException {
+        SignedGenesis signed = GenesisFile.readSigned(folder.genesis());
+        PortRange ports = PortRange.of(signed.genesis());
+        boolean isNewCopy =
+                Files.notExists(nameFile()) || !Files.readString(nameFile()).equals(nameOfThisCopy());
+        // The guard of a copy that has run here is most likely held by another command on that same copy.
+        boolean taken = !ports.areFree() || (isNewCopy && !ports.areGuarded());
+        if ((taken || isNewCopy) && signed.genesis().nodes().stream().anyMatch(this::isRunByHand)) {
+            return ports;
+        }
+        if (taken) {
+            ports.close();
+            ports = PortRange.findFree(signed.genesis().nodes().size());
+            replace(
+                    folder.genesis(),
+                    GenesisFile.toJson(new SignedGenesis(at(ports, signed.genesis()), signed.signatures())));
+            progress.accept(
+                    "The ledger's ports are taken, so it moves to those from %d. Renew any copy of %s that clients use."
+                            .formatted(ports.port(0), folder.genesis()));
+        }
+        if (isNewCopy) {
+            nameThisCopy();
+        }
+        return ports;
+    }
+
+    /** A node that {@code node run} started has no pid file, but has locked its data. */
+    private boolean isRunByHand(NodeId node) {
+        try (var _ = DataFolder.hold(folder.files(node).dataDir(), node.layer())) {
+            return false;
+        } catch (DiskFailedException _) {
+            return true;
+        }
+    }
+
+    /** Addresses are neither hashed nor signed, so this is the same network. */
+    private static Genesis at(PortRange ports, Genesis genesis) {
+        var committees = new ArrayList<Committee>();
+        int taken = 0;
+        for (Layer layer : Layer.values()) {
+            var seats = new ArrayList<Seat>();
+            for (Seat seat : genesis.committee(layer).seats()) {
+                seats.add(new Seat(seat.member(), seat.key(), seat.host(), ports.port(taken++)));
+            }
+            committees.add(new Committee(layer, seats));
+        }
+        return genesis.withAddressesOf(List.copyOf(committees));
+    }
+
+    private Path nameFile() {
+        return NodeFiles.copyNameBeside(folder.genesis());
+    }
+
+    private String nameOfThisCopy() throws IOException {
+        return Files.getAttribute(folder.secret(), "unix:ino") + " " + Files.getAttribute(folder.secret(), "unix:ctime")
+                + "\n";
+    }
+
+    private void replace(Path file, String text) throws IOException {
+        Path partial = file.resolveSibling(file.getFileName() + ".partial");
+        Folders.sync(Files.writeString(partial, text));
+        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(folder.dir());
+    }
+}
