@@ -58,7 +58,7 @@ final class Catalogue {
                     .matcher(source)
                     .results()
                     .map(found -> Integer.valueOf(found.group(1)))
-                    .reduce(Integer::sum);
+                    .max(Comparator.naturalOrder());
         }
     }
 
@@ -102,31 +102,26 @@ final class Catalogue {
             throw new IllegalArgumentException("no test class, module or check is named " + String.join(", ", unknown));
         }
         parts.sort(Comparator.comparingInt(Part::seconds).reversed());
+        if (cores <= NETWORK_CORES) {
+            // A part that needs the whole machine would wait for the one before it, with the other cores idle.
+            parts.sort(Comparator.comparingInt(Part::cores).reversed());
+        }
         return parts;
     }
 
     private List<Part> scripts() {
         return List.of(
-                script(
-                        "static",
-                        Part.Kind.DOWNLOADING_SCRIPT,
-                        2,
-                        150,
-                        "mvn",
-                        "--batch-mode",
-                        "--fail-at-end",
-                        "compile",
-                        "spotless:check"),
+                script("static", Part.Kind.DOWNLOADING_SCRIPT, 2, 150, "mvn -B --fail-at-end compile spotless:check"),
                 script("spec", Part.Kind.SCRIPT, 1, 150, "scripts/check-model"),
                 script("typescript", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 150, "scripts/check-typescript"),
-                script("readme", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 150, "scripts/check-readme"),
+                script("readme", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 200, "scripts/check-readme"),
                 script("lint", Part.Kind.SCRIPT, 1, 10, "scripts/lint"),
                 script("nemesis", Part.Kind.SCRIPT, NETWORK_CORES, 300, "scripts/check-under-faults"),
                 script("release", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 300, "scripts/check-release"));
     }
 
-    private Part script(String name, Part.Kind kind, int wantedCores, int seconds, String... command) {
-        return new Part(name, name, kind, Math.min(wantedCores, cores), seconds, root, List.of(command));
+    private Part script(String name, Part.Kind kind, int wantedCores, int seconds, String command) {
+        return new Part(name, name, kind, Math.min(wantedCores, cores), seconds, root, List.of(command.split(" ")));
     }
 
     /** Each new JVM must warm up, which costs more than most classes do. So fewer cores get fewer, larger batches. */

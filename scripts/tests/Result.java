@@ -1,4 +1,5 @@
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
@@ -8,6 +9,10 @@ import java.util.regex.Pattern;
  */
 record Result(Part part, int passed, int failed, int skipped, List<String> excerpt) {
     private static final int EXCERPT_LINES = 80;
+
+    /** A test's name, and the start of the indented lines that follow it. */
+    private static final Pattern FAILURE =
+            Pattern.compile("^.* :: FAILED$(?:\\n\\t.*){0," + EXCERPT_LINES + "}", Pattern.MULTILINE);
 
     static Result of(Part part, boolean exitedWithZero, String log) {
         List<String> lines = log.lines().toList();
@@ -21,10 +26,8 @@ record Result(Part part, int passed, int failed, int skipped, List<String> excer
         // A JVM that crashed, or that a test ended, has printed no counts, whatever its exit code is.
         boolean isSound = exitedWithZero && log.contains("Test run finished after");
         int failed = Math.max(count(log, "(?:tests|containers) failed"), isSound ? 0 : 1);
-        List<String> failures = lines.stream()
-                .dropWhile(line -> !line.startsWith("Failures ("))
-                .takeWhile(line -> !line.startsWith("Test run finished"))
-                .toList();
+        List<String> failures =
+                FAILURE.matcher(log).results().map(MatchResult::group).toList();
         return new Result(
                 part,
                 count(log, "tests successful"),

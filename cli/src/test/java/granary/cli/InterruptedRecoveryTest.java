@@ -29,6 +29,7 @@ import granary.runtime.disk.Folders;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
 import granary.testbed.bench.fault.DiskImage;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three of four orderers have lost their marks, and {@code node recover} is cut short or abandoned on the whole one. */
+@Slow
 class InterruptedRecoveryTest {
     private static final NodeId WHOLE = NodeId.ordering(3);
 

@@ -29,6 +29,7 @@ import granary.runtime.ClientRuntime;
 import granary.runtime.OperatorClient;
 import granary.runtime.disk.Folders;
 import granary.testbed.bench.fault.DiskImage;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -190,6 +191,7 @@ class LocalNetworkIT {
     }
 
     @Test
+    @Slow
     void aNodeWhoseFolderIsGoneKnowsThatItHasLostItsDisk() throws IOException {
         NodeId node = NodeId.ordering(1);
         network.kill(List.of(node));
@@ -203,6 +205,7 @@ class LocalNetworkIT {
 
     /** The other orderers are paused, so none of them can show it a vote that it has lost. */
     @Test
+    @Slow
     void anOrdererNoticesByItselfThatItsDataWasRestored(@TempDir Path backups) {
         NodeId orderer = NodeId.ordering(3);
         List<NodeId> others = network.genesis().ordering().nodesExcept(orderer);
@@ -254,6 +257,7 @@ class LocalNetworkIT {
     }
 
     @Test
+    @Slow
     void aPortInUseIsNamed() throws IOException {
         NodeId node = NodeId.storage(2);
         int port = network.genesis().seat(node).port();
@@ -266,6 +270,7 @@ class LocalNetworkIT {
     }
 
     @Test
+    @Slow
     void onlyAStoppedOrderersOwnDataCanBeFencedAndItThenSitsOutItsOldViews() {
         NodeId orderer = NodeId.ordering(2);
         String genesis = network.genesisFile().toString();

@@ -11,6 +11,7 @@ import granary.gateway.http.Json;
 import granary.runtime.KeyFile;
 import granary.runtime.disk.Folders;
 import granary.testkit.KnownBug;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -43,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Who is let in by a gateway with no settings, how many of them at once, and what is logged. */
+@Slow
 class GatewayAccessTest extends SilentLedgerFixture {
     private static final String READ = "/v1/accounts/0?wait=0";
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** What one caller's requests may hold, and for how long. */
+@Slow
 class GatewaySharingTest extends SilentLedgerFixture {
     private static final String LARGEST_BULK = "{\"transfers\": [" + (TRANSFER + ",").repeat(9_999) + TRANSFER + "]}";
 

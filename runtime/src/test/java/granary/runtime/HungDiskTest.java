@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.port.VoteMark;
 import granary.runtime.disk.VoteMarkFile;
+import granary.testkit.Slow;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A named pipe that nobody writes to stands for a file on a disk that hangs. */
 @Timeout(180)
+@Slow
 class HungDiskTest {
     private static final NodeId ORDERER = NodeId.ordering(0);
 

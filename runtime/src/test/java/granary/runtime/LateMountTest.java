@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Writes;
 import granary.runtime.disk.DiskFailedException;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node's disk is missing for a while, and comes back whole. Renaming a folder stands for mounting and unmounting. */
 @Timeout(180)
+@Slow
 class LateMountTest {
     private static final NodeId NODE = NodeId.storage(0);
     private static final byte[] KEY = {1};

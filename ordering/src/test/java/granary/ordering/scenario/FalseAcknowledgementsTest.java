@@ -10,6 +10,7 @@ import granary.protocol.verify.Fault;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimMonitor;
 import granary.testbed.sim.SimWorld;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holders fill their places at the orderers with batches that nobody else acknowledges. */
+@Slow
 class FalseAcknowledgementsTest {
     private static final int FIRST_LIAR = 40;
     private static final int ROUNDS = 64;

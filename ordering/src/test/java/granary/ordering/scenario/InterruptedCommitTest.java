@@ -14,12 +14,14 @@ import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.Slow;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A long run becomes final from the top down. Until its bottom is written, the chain does not show what that ordered. */
+@Slow
 class InterruptedCommitTest {
     private static final int VIEWS = 120;
 

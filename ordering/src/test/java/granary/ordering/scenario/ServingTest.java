@@ -24,6 +24,7 @@ import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+@Slow
 class ServingTest {
     @Test
     void blocksBelowALongRunWithoutFinalizationsAreServedWithABridge() {

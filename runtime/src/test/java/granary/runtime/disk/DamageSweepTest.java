@@ -7,6 +7,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Harms each file of a store in which every write was confirmed. The store must then give all of its data, or say that
  * it is damaged. {@code -Dgranary.sweepOffsets=5000} makes the sweep dense.
  */
+@Slow
 class DamageSweepTest {
     private static final int OFFSETS = Integer.getInteger("granary.sweepOffsets", 10);
     private static final int SECTOR = 512;

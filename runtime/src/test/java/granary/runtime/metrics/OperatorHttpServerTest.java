@@ -16,6 +16,7 @@ import granary.runtime.Loopback;
 import granary.runtime.NodeHost;
 import granary.runtime.Probe;
 import granary.runtime.disk.DiskFailedException;
+import granary.testkit.Slow;
 import io.netty.bootstrap.ServerBootstrap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 @Timeout(180)
+@Slow
 class OperatorHttpServerTest {
     private static final NodeId NODE = NodeId.storage(0);
     private static final InetAddress HERE = InetAddress.getLoopbackAddress();

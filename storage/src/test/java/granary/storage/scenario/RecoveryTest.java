@@ -13,6 +13,7 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,7 @@ class RecoveryTest {
     }
 
     @Test
+    @Slow
     void aDisperserServesItsMembersWhileItHealsALongAbsence() {
         var layer = new StorageLayer(StorageLayer.MEDIUM);
         SimNode absent = layer.node(0);

@@ -19,6 +19,7 @@ import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -145,6 +146,7 @@ class RepairTest {
     }
 
     @Test
+    @Slow
     void aWipedNodeFollowsALongHistoryNoFasterThanItHeals() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         while (layer.node(0).monitor().metric("pieces_kept") < 6000) {

@@ -22,6 +22,7 @@ import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.PlaceHold;
 import granary.protocol.transaction.Origins;
+import granary.testkit.Slow;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,6 +63,7 @@ class RegisterTest {
     }
 
     @Test
+    @Slow
     void itIsProvenAsItWasAcrossPagesThatComeAndGo() {
         for (int added : List.of(9000, 0, 30, -5000, 1, -1, 6000, -10_000, 300)) {
             change(200, Math.max(0, -added) + 2, Math.max(0, added) + 2);
