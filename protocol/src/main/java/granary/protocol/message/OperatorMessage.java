@@ -18,7 +18,7 @@ public sealed interface OperatorMessage extends Message {
     /** The node's host answers this request, so it is answered even while the disk is out of order. */
     record StatusRequest(long request) implements OperatorMessage {}
 
-    /** @param version the node's release, or empty if it is not hosted by one, as in the simulator */
+    /** The version is that of the node's release. It is empty in the simulator. */
     record Status(long request, NodeStatus status, SortedMap<String, Long> metrics, String version)
             implements OperatorMessage {
         public Status(long request, NodeStatus status, SortedMap<String, Long> metrics) {

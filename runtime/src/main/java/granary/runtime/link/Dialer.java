@@ -72,7 +72,7 @@ final class Dialer {
             }
             if (attempt.isSuccess()) {
                 won = true;
-                List.copyOf(connecting).forEach(Channel::close);
+                List.copyOf(connecting).forEach(Link::abort);
                 shakeHands(attempt.channel(), address);
             } else if (!waiting.isEmpty()) {
                 startNext();
