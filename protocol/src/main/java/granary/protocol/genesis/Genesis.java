@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * names the network.
  */
 public final class Genesis implements Encodable {
+    /** This is in every network's hash and in all signed bytes, so it is frozen: another would be another ledger. */
     public static final int PROTOCOL_VERSION = 2;
 
     /** Membership is fixed for now. The epoch is signed all the same, so that a change needs no new formats. */
@@ -100,6 +101,13 @@ public final class Genesis implements Encodable {
     /** Whether payers may have used keys that the ledger did not see. The file says so, and the hash does not cover it. */
     public boolean predatesPaymentKeys() {
         return predatesPaymentKeys;
+    }
+
+    /** Returns this same network, with its nodes at other addresses. */
+    public Genesis withAddressesOf(List<Committee> moved) {
+        var same = new Genesis(name, createdMillis, timing, capacity, members, moved, accounts, predatesPaymentKeys);
+        MalformedException.require(same.network.equals(network), "more than the nodes' addresses has changed");
+        return same;
     }
 
     public String name() {
