@@ -35,6 +35,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
+import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -84,6 +85,7 @@ public final class ExecutionNode implements NodeMachine {
     private @Nullable Replica replica;
 
     private @Nullable String haltedBecause;
+    private @Nullable Seal lastSeal;
     private long lastHeight;
 
     public ExecutionNode(NodeIdentity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
@@ -276,6 +278,11 @@ public final class ExecutionNode implements NodeMachine {
                     supply.receive(peer, forwarded);
                 }
             }
+            case StorageMessage.SealRequest _ -> {
+                if (lastSeal != null && host.network().hasRoom(peer)) {
+                    host.network().send(peer, new StorageMessage.Sealed(lastSeal));
+                }
+            }
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
             case StorageMessage.Pieces pieces -> {
                 supply.receive(peer, pieces);
@@ -366,6 +373,7 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void sealed(SealedHead sealed) {
+            lastSeal = sealed.seal();
             withReplica(current -> current.sealed(sealed));
         }
 

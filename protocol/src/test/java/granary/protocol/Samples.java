@@ -164,6 +164,8 @@ public final class Samples {
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),
                 new StorageMessage.Repairing(),
+                new StorageMessage.SealRequest(),
+                new StorageMessage.Sealed(SEAL),
                 new ExecutionMessage.Voided(HEADER),
                 new ExecutionMessage.Voided(OWN_HEADER),
                 new StorageMessage.Pieces(batch, BATCH.pieces().subList(0, 2)),

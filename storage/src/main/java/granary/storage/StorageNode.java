@@ -15,12 +15,12 @@ import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Repairing;
+import granary.protocol.message.StorageMessage.Sealed;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Disk;
@@ -74,7 +74,15 @@ public final class StorageNode implements NodeMachine {
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
         retention = new RetentionTracker(
-                identity, host, disk, pieceStore, missing, readiness, this::onMissing, this::onFollowed);
+                identity,
+                host,
+                disk,
+                pieceStore,
+                missing,
+                readiness,
+                this::onMissing,
+                this::onFollowed,
+                this::abandonRepairs);
         absence = new AbsenceDetector(identity.genesis(), host.clock(), retention::onAbsence);
         quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
         voidBatches = new VoidBatchReports(identity, host, quotas);
@@ -94,7 +102,7 @@ public final class StorageNode implements NodeMachine {
         List<SignedHeader> fromLastIncarnation = pieceStore.unordered();
         readiness.start(() -> {
             acknowledger.onDurable(fromLastIncarnation);
-            retention.start(repairer::abandonAll);
+            retention.start();
             repairer.repairMore();
             scrubber.start();
         });
@@ -112,8 +120,6 @@ public final class StorageNode implements NodeMachine {
             case PiecesOffered offer -> receiver.onOffer(sender, offer);
             case PieceRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
-            case LastFinalRequest request
-            when sender instanceof ClientId client -> retention.onLastFinalRequest(client, request);
             case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
             default -> {
                 if (sender instanceof NodeId node) {
@@ -155,6 +161,7 @@ public final class StorageNode implements NodeMachine {
             case Repairing _ when isOf(Layer.STORAGE, sender) -> repairer.onRepairing(sender);
             case ChainMessage chain when isOf(Layer.ORDERING, sender) -> retention.receive(sender, chain);
             case SignAlone request when isOf(Layer.ORDERING, sender) -> loneAcknowledgements.onRequest(sender, request);
+            case Sealed(var seal) when isOf(Layer.EXECUTION, sender) -> retention.onSeal(sender, seal);
             case Voided voided when isOf(Layer.EXECUTION, sender) -> voidBatches.onReport(sender, voided.batch());
             case Pieces proof when isOf(Layer.EXECUTION, sender) -> voidBatches.onProof(sender, proof);
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
@@ -163,6 +170,10 @@ public final class StorageNode implements NodeMachine {
 
     private void onMissing(CertifiedBatch batch) {
         repairer.onMissing(batch);
+    }
+
+    private void abandonRepairs() {
+        repairer.abandonAll();
     }
 
     private void onFollowed(ChainSegment segment) {

@@ -14,8 +14,8 @@
  *       acknowledgements that name a batch certify it. The disperser has no further part. {@code LoneAcknowledgements}
  *       repeats the promise for one batch alone, to an orderer that finds the others too large for a certificate.
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.
- *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good, and one whose
- *       expiry it passes is deleted. The {@code PieceRepairer} rebuilds those that are {@code MissingPieces}, and the
+ *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good. The
+ *       {@code PieceDeleter} deletes any other once a sealed block has passed its expiry. The {@code PieceRepairer} rebuilds those that are {@code MissingPieces}, and the
  *       {@code PieceScrubber} reads them all again, and notices one that is absent, which is then rebuilt.
  *   <li>{@code StorageReadiness} says whether the node may sign, and whether it is ready.
  * </ol>
@@ -35,9 +35,11 @@
  *       times, the quotas. One piece cannot show that a batch is well coded, so a certificate promises only that every
  *       reader gets the same thing, which may be the verdict "void".
  *   <li><b>Holders:</b> each piece is checked before it is used, and a holder gets one piece again for one offer.
- *   <li><b>Ordering:</b> nothing is deleted or repaired without a finalization and an unbroken chain of hashes, and a
- *       certificate is checked again before the node believes that it has lost something.
- *   <li><b>Execution:</b> a lane is suspended only for a batch that this node has itself found void.
+ *   <li><b>Ordering:</b> nothing is repaired without a finalization and an unbroken chain of hashes, and a certificate is
+ *       checked again before the node believes that it has lost something. Ordering may fork, so nothing is deleted
+ *       without a seal too.
+ *   <li><b>Execution:</b> a lane is suspended only for a batch that this node has itself found void. Nothing but
+ *       deletion waits for a seal.
  *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept and when it is ready. An empty disk
  *       is always a loss, and any other may be an old copy.
  * </ul>
@@ -46,7 +48,8 @@
  *
  * <ol>
  *   <li>A piece is durable before its signature leaves.
- *   <li>A piece is deleted only when the chain, followed without gaps, has passed its expiry without naming it.
+ *   <li>A piece is deleted only when the chain, followed without gaps up to a sealed block, has passed its expiry without
+ *       naming it.
  *   <li>For each batch ordered up to the last block followed, the disk has either its piece, or the 20 pieces that
  *       prove it wrongly coded, or a note to repair it. Each write keeps this true, so any crash does.
  *   <li>A node signs nothing until it has reached the tip in this incarnation, nor while it owes a piece that it signed

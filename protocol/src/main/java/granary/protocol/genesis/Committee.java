@@ -42,6 +42,11 @@ public record Committee(Layer layer, List<Seat> seats) implements Encodable {
         return layer == Layer.EXECUTION ? size() / 3 + 1 : size() - faults();
     }
 
+    /** How many nodes the layer needs to make progress. In execution that is more than a seal takes: 9 of 13 confirm a block. */
+    public int liveQuorum() {
+        return size() - faults();
+    }
+
     public boolean has(int index) {
         return index >= 0 && index < size();
     }

@@ -7,6 +7,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
+import granary.protocol.state.Seal;
 import java.util.List;
 
 /** The messages that disperse a batch's pieces and retrieve them. */
@@ -110,4 +111,9 @@ public sealed interface StorageMessage extends Message {
      * nodes can share one rate.
      */
     record Repairing() implements StorageMessage {}
+
+    /** A storage node that has expired pieces to delete asks an executor for its latest seal. */
+    record SealRequest() implements StorageMessage {}
+
+    record Sealed(Seal seal) implements StorageMessage {}
 }

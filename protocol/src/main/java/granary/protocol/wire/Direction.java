@@ -50,7 +50,8 @@ public record Direction(End from, End to) {
             case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
-            case PIECE_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
+            case SEALED -> is(End.EXECUTOR, End.HOLDER);
+            case PIECE_REQUEST, SEAL_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
         };
     }
 

@@ -20,8 +20,11 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Repairing;
+import granary.protocol.message.StorageMessage.SealRequest;
+import granary.protocol.message.StorageMessage.Sealed;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.state.Seal;
 import granary.protocol.wire.generated.StorageProto.Storage;
 
 /** Converts a {@link StorageMessage} to and from Protobuf. */
@@ -49,6 +52,8 @@ final class StorageWire {
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case LaneShared(var processes) ->
                 out.setLaneShared(Storage.LaneShared.newBuilder().setProcesses(processes));
+            case SealRequest() -> out.setSealRequest(true);
+            case Sealed(var seal) -> out.setSealed(pack(seal));
             case Repairing() -> out.setRepairing(Storage.Repairing.getDefaultInstance());
             case Pieces(var batch, var pieces) ->
                 out.setPieces(Storage.Pieces.newBuilder().setBatch(pack(batch)).addAllPieces(packAll(pieces)));
@@ -74,6 +79,8 @@ final class StorageWire {
                         in.getPieceRequest().getExpiryMillis());
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
+            case SEAL_REQUEST -> new SealRequest();
+            case SEALED -> new Sealed(unpack(in.getSealed(), Seal::read));
             case REPAIRING -> new Repairing();
             case PIECES ->
                 new Pieces(

@@ -3,14 +3,13 @@ package granary.storage.repair;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
-import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
@@ -34,6 +33,8 @@ public final class RetentionTracker {
     private final Consumer<CertifiedBatch> queued;
     private final Consumer<ChainSegment> written;
     private final ChainFollower follower;
+    private final PieceDeleter deleter;
+    private final Runnable abandonRepairs;
     private int unwrittenSegments;
 
     /** Until a segment has extended its last block, that may be one that was given up, and so may what it owes. */
@@ -47,7 +48,8 @@ public final class RetentionTracker {
             MissingPieces missing,
             StorageReadiness readiness,
             Consumer<CertifiedBatch> queued,
-            Consumer<ChainSegment> written) {
+            Consumer<ChainSegment> written,
+            Runnable abandonRepairs) {
         this.identity = identity;
         this.host = host;
         this.disk = disk;
@@ -56,14 +58,15 @@ public final class RetentionTracker {
         this.readiness = readiness;
         this.queued = queued;
         this.written = written;
+        this.abandonRepairs = abandonRepairs;
+        deleter = new PieceDeleter(identity, host, disk);
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
     }
 
-    /** Starts to follow. The callback is told if the repair queues have been emptied. */
-    public void start(Runnable abandonRepairs) {
+    public void start() {
         if (pieceStore.followed().height() > 0) {
-            follower.ifStartWasGivenUp(() -> leaveGivenUpChain(abandonRepairs));
+            follower.ifStartWasGivenUp(this::leaveGivenUpChain);
         }
         follower.start();
         reviewUntilAtTip();
@@ -74,8 +77,8 @@ public final class RetentionTracker {
         review();
     }
 
-    public void onLastFinalRequest(ClientId client, LastFinalRequest request) {
-        follower.answer(request).ifPresent(seen -> host.network().send(client, seen));
+    public void onSeal(NodeId executor, Seal seal) {
+        deleter.onSeal(executor, seal);
     }
 
     public void review() {
@@ -94,10 +97,12 @@ public final class RetentionTracker {
     }
 
     /**
-     * Nobody may still have the batches of the blocks that were given up, so the repairs go too. Following the chain again
-     * finds those that are still needed.
+     * A later final block does not extend this node's chain, as after a recovery that gave up blocks which no executor had
+     * logged. Nobody may still have their batches, so the repairs go too. Following the chain again finds those that are
+     * still needed.
      */
-    private void leaveGivenUpChain(Runnable abandonRepairs) {
+    private void leaveGivenUpChain() {
+        host.monitor().count("alarm.fork", 1);
         var writes = new Writes();
         missing.owed().clear(writes);
         missing.gaps().clear(writes);
@@ -110,7 +115,10 @@ public final class RetentionTracker {
         readiness.recordLoss(writes);
         readiness.onRewind();
         pieceStore.rewind(writes);
-        disk.write(writes, this::review);
+        disk.write(writes, () -> {
+            deleter.onRewind();
+            review();
+        });
         follower.jumpTo(pieceStore.followed());
         review();
     }
@@ -135,9 +143,11 @@ public final class RetentionTracker {
             noteMissing(lacking, writes);
         }
         hasFollowed = true;
+        follower.ifStartWasGivenUp(this::leaveGivenUpChain);
         unwrittenSegments++;
         disk.write(writes, () -> {
             unwrittenSegments--;
+            deleter.onFollowed(segment.value());
             review();
             written.accept(segment.value());
         });

@@ -25,8 +25,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores this node's pieces on disk, and applies the only rule by which one is deleted: the finalized chain, followed
- * without gaps, has passed the batch's expiry without naming it.
+ * Stores this node's pieces on disk, and lists one as expired once the finalized chain, followed without gaps, has passed
+ * the batch's expiry without naming it. It deletes no piece, since that chain may be the losing branch of a fork.
  *
  * <p>Only batches that the chain has not yet passed are in memory, and the quotas bound those. Whatever following a
  * segment changes is written together with the record of having followed it, so a crash can undo both but never one.
@@ -39,7 +39,7 @@ public final class PieceStore {
      *   <li>Unknown to {@code SYNCING}, when its piece is accepted.
      *   <li>{@code SYNCING} to {@code HELD}, when the disk confirms the sync.
      *   <li>Unknown, {@code SYNCING} or {@code HELD} to {@code ORDERED}, when a final block names it.
-     *   <li>Any state to unknown, when the chain passes its expiry. The piece is then deleted, unless the batch is
+     *   <li>Any state to unknown, when the chain passes its expiry. The piece is then listed as expired, unless the batch is
      *       {@code ORDERED}.
      *   <li>{@code ORDERED} to unknown, when the chain is {@linkplain #rewind followed again}. The piece stays.
      * </ul>
@@ -191,8 +191,9 @@ public final class PieceStore {
     }
 
     /**
-     * Goes back to the start of the chain, which alone says what this node should have. No piece is deleted. Following the
-     * chain again lists each one that is here, and finds each one that is not.
+     * Goes back to the start of the chain, which alone says what this node should have. Every piece stays, even an
+     * expired one, which another branch may name. Following the chain again lists each one that is here, and finds each one
+     * that is not.
      */
     public void rewind(Writes writes) {
         followed = BlockHeader.first(genesis);
@@ -200,6 +201,7 @@ public final class PieceStore {
         horizon = CutHorizon.FIRST;
         writes.delete(StorageTable.HORIZON.first());
         index.clear(writes);
+        writes.deleteRange(StorageTable.EXPIRED.first(), StorageTable.EXPIRED.end());
         for (BatchKey key : List.copyOf(current.keySet())) {
             if (stateOf(key) == State.ORDERED) {
                 current.remove(key);
@@ -240,7 +242,7 @@ public final class PieceStore {
             Map.Entry<BatchKey, Current> passed = current.pollFirstEntry();
             writes.delete(StorageTable.CURRENT.key(passed.getKey()));
             if (passed.getValue().state() != State.ORDERED) {
-                writes.delete(StorageTable.PIECES.key(passed.getKey()));
+                writes.put(StorageTable.EXPIRED.key(passed.getKey()), new byte[0]);
             }
         }
     }

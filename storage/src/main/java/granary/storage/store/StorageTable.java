@@ -32,7 +32,9 @@ public enum StorageTable {
     /** The {@link PieceIndex}: a running number to the {@link BatchKey} of a piece that is kept for good. */
     INDEX(8),
     /** One record: the {@link CutHorizon} at the last block followed. It is absent until a block has been slow. */
-    HORIZON(9);
+    HORIZON(9),
+    /** The {@link BatchKey} of each piece whose expiry the chain has passed without naming it, until it is deleted. */
+    EXPIRED(10);
 
     private final int prefix;
 

@@ -8,9 +8,18 @@ import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.SealRequest;
+import granary.protocol.message.StorageMessage.Sealed;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.Seal;
+import granary.protocol.state.StateSummary;
 import granary.testbed.sim.ScriptedChain;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimWorld;
@@ -36,6 +45,7 @@ final class CertifyingChain extends ScriptedChain {
     private final Set<Hash> withheld = new HashSet<>();
     private final Set<Hash> ordered = new HashSet<>();
     private boolean running = true;
+    private boolean sealing = true;
     private boolean takingCertificates = true;
 
     CertifyingChain(SimWorld world) {
@@ -43,7 +53,31 @@ final class CertifyingChain extends ScriptedChain {
         this.world = world;
         orderers().getFirst().on(Acknowledged.class, (_, message) -> hear(message.acknowledgement()));
         world.genesis().execution().nodes().forEach(id -> executors.add(world.scripted(id)));
+        executors.forEach(executor -> executor.on(SealRequest.class, (holder, _) -> {
+            if (sealing) {
+                executor.send(
+                        holder,
+                        new Sealed(sealOf(tip(), world.genesis().execution().quorum())));
+            }
+        }));
         world.after(BLOCK_MILLIS, this::onBeat);
+    }
+
+    /** While this is off, the executors answer no request for a seal. */
+    void setSealing(boolean sealing) {
+        this.sealing = sealing;
+    }
+
+    /** Storage nodes do not look at the state, so it is empty. */
+    Seal sealOf(BlockHeader block, int signers) {
+        var state = new StateSummary(1, Hash.ZERO, Hash.ZERO);
+        var attestation = new Attestation(block.height(), block.digest(), block.timeMillis(), state.root(), Hash.ZERO);
+        Vote vote = Vote.toFinalize(block.view(), block.digest());
+        return new Seal(
+                attestation,
+                world.keys().signedBy(Layer.EXECUTION, signers, attestation),
+                new VoteCertificate(vote, world.keys().quorum(Layer.ORDERING, vote)),
+                state);
     }
 
     List<ScriptedMachine> executors() {

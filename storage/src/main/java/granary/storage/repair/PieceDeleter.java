@@ -1,0 +1,134 @@
+package granary.storage.repair;
+
+import granary.protocol.chain.ChainSegment;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Writes;
+import granary.protocol.state.Attestation;
+import granary.protocol.state.Seal;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import granary.storage.store.BatchKey;
+import granary.storage.store.StorageTable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the only rule by which a piece is deleted: it is listed as expired, and a <em>sealed</em> block on the chain that
+ * this node has followed has passed its expiry. Ordering may finalize two branches, but executors seal only one. So a node
+ * that has followed the losing branch deletes nothing that the other names.
+ */
+final class PieceDeleter {
+    private static final long ASK_MILLIS = 500;
+    private static final int REMEMBERED_BLOCKS = 4096;
+    private static final int PIECES_PER_WRITE = 256;
+
+    private final Verifier verifier;
+    private final Host host;
+    private final Disk disk;
+    private final Committee executors;
+
+    /** The digests of the last blocks followed, by height. A block is here only once all that it changed is written. */
+    private final NavigableMap<Long, Hash> followed = new TreeMap<>();
+
+    /** The executors that have an open request from us. Each may answer once, which bounds what we check. */
+    private final BitSet asked = new BitSet();
+
+    /** The lowest sealed block that this node knows of and has yet to follow. */
+    private @Nullable Attestation ahead;
+
+    private int lastAsked;
+    private long nextAskMillis = Long.MIN_VALUE;
+    private long sealedMillis;
+    private boolean deleting;
+
+    PieceDeleter(NodeIdentity identity, Host host, Disk disk) {
+        this.host = host;
+        this.disk = disk;
+        verifier = identity.verifier();
+        executors = identity.genesis().execution();
+        lastAsked = identity.self().index();
+    }
+
+    /** Call this once the changes that the segment caused are written. */
+    void onFollowed(ChainSegment segment) {
+        segment.blocks().forEach(block -> followed.put(block.height(), block.digest()));
+        Attestation reached = ahead;
+        if (reached != null) {
+            ahead = null;
+            onSealed(reached);
+        }
+        followed.headMap(segment.last().height() - REMEMBERED_BLOCKS, true).clear();
+        askIfAnyExpired();
+    }
+
+    /** Call this once the return to the start of the chain is written. */
+    void onRewind() {
+        followed.clear();
+        sealedMillis = 0;
+    }
+
+    void onSeal(NodeId executor, Seal seal) {
+        if (!asked.get(executor.index())) {
+            return;
+        }
+        asked.clear(executor.index());
+        host.workers().run(() -> verifier.execution().agreed(seal.attestation(), seal.executors()), verdict -> {
+            switch (verdict) {
+                case Verified<Attestation> sealed -> onSealed(sealed.value());
+                case Rejected<Attestation>(Fault fault) -> host.monitor().blame(executor, fault);
+            }
+        });
+    }
+
+    private void onSealed(Attestation sealed) {
+        Hash own = followed.get(sealed.height());
+        if (sealed.block().equals(own)) {
+            sealedMillis = Math.max(sealedMillis, sealed.timeMillis());
+            deleteMore();
+        } else if (own != null) {
+            host.monitor().count("alarm.fork", 1);
+        } else if (followed.higherKey(sealed.height()) == null && (ahead == null || sealed.height() < ahead.height())) {
+            ahead = sealed;
+        }
+    }
+
+    private void askIfAnyExpired() {
+        long nowMillis = host.clock().steadyMillis();
+        if (nowMillis >= nextAskMillis && !expiredBefore(Long.MAX_VALUE, 1).isEmpty()) {
+            nextAskMillis = nowMillis + ASK_MILLIS;
+            lastAsked = (lastAsked + 1) % executors.size();
+            asked.set(lastAsked);
+            host.network().send(executors.node(lastAsked), new StorageMessage.SealRequest());
+        }
+    }
+
+    private void deleteMore() {
+        List<BatchKey> expired = deleting ? List.of() : expiredBefore(sealedMillis, PIECES_PER_WRITE);
+        if (!expired.isEmpty()) {
+            var writes = new Writes();
+            expired.forEach(key -> writes.delete(StorageTable.PIECES.key(key)).delete(StorageTable.EXPIRED.key(key)));
+            deleting = true;
+            disk.write(writes, () -> {
+                deleting = false;
+                deleteMore();
+            });
+        }
+    }
+
+    private List<BatchKey> expiredBefore(long millis, int limit) {
+        return disk.scan(StorageTable.EXPIRED.first(), StorageTable.EXPIRED.key(out -> out.i64(millis)), limit).stream()
+                .map(entry -> StorageTable.decodeKey(entry.key(), BatchKey::read))
+                .toList();
+    }
+}
