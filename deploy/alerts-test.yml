@@ -19,10 +19,10 @@ tests:
       - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="storage"}', values: 41x9 40x9 39x9 60x9}
       - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="storage"}', values: 41x9 40x9 39x9 60x9}
       - {series: 'granary_layer_nodes{job="granary", instance="a", layer="execution"}', values: 13x50}
-      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="execution"}', values: 5x50}
+      - {series: 'granary_layer_quorum_nodes{job="granary", instance="a", layer="execution"}', values: 9x50}
       - {series: 'granary_layer_tolerated_faults{job="granary", instance="a", layer="execution"}', values: 4x50}
-      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="execution"}', values: 6x9 5x9 4x9 13x9}
-      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="execution"}', values: 6x9 5x9 4x9 13x9}
+      - {series: 'granary_layer_working_nodes{job="granary", instance="a", layer="execution"}', values: 10x9 9x9 8x9 13x9}
+      - {series: 'granary_layer_ready_nodes{job="granary", instance="a", layer="execution"}', values: 9x9 9x9 8x9 13x9}
     alert_rule_test:
       - {alertname: GranaryOneMoreFaultStopsLayer, eval_time: 9m}
       - {alertname: GranaryLayerStopped, eval_time: 9m}
@@ -393,6 +393,23 @@ tests:
               summary: "a raised the alarm outvoted."
               runbook: docs/operations.md#safety-alarm
       - {alertname: GranarySafetyAlarm, eval_time: 29m}
+
+  - name: a fork pages once, however many nodes have seen it
+    interval: 1m
+    input_series:
+      - {series: 'granary_alarms_total{job="granary", instance="a", alarm="fork"}', values: 0x9 1x9 0x9}
+      - {series: 'granary_alarms_total{job="granary", instance="b", alarm="fork"}', values: 0x9 3x9 0x9}
+    alert_rule_test:
+      - {alertname: GranaryOrderingForked, eval_time: 9m}
+      - alertname: GranaryOrderingForked
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary}
+            exp_annotations:
+              summary: "Ordering has finalized two branches. At most one is saved, and the ledger may have halted."
+              runbook: docs/operations.md#ordering-forked
+      - {alertname: GranarySafetyAlarm, eval_time: 19m}
+      - {alertname: GranaryOrderingForked, eval_time: 29m}
 
   - name: one hole in an index stays for a while, another is slowly filled, and a replay is on its way to a third
     interval: 1m

@@ -6,7 +6,7 @@
 groups:
   - name: granary
     rules:
-      # How many more nodes a layer can lose and still work. At 31/60/13 it needs 21, 40 and 5.
+      # How many more nodes a layer can lose and still work. At 31/60/13 it needs 21, 40 and 9.
       - record: granary:nodes_to_spare
         expr: max by (job, layer) (granary_layer_working_nodes - granary_layer_quorum_nodes)
 
@@ -156,8 +156,15 @@ groups:
           summary: "{{ $labels.peer }} sent what an honest node would not: {{ $labels.fault }}."
           runbook: docs/operations.md#peer-misbehaves
 
+      - alert: GranaryOrderingForked
+        expr: max by (job) (granary_alarms_total{alarm="fork"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Ordering has finalized two branches. At most one is saved, and the ledger may have halted."
+          runbook: docs/operations.md#ordering-forked
+
       - alert: GranarySafetyAlarm
-        expr: granary_alarms_total > 0
+        expr: granary_alarms_total{alarm!="fork"} > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} raised the alarm {{ $labels.alarm }}."

@@ -163,7 +163,7 @@ def has_quorums(record, faults):
     needed = {
         "storage": sizes["storage"] - sizes["storage"] // 3,
         "ordering": sizes["ordering"] - (sizes["ordering"] - 1) // 3,
-        "execution": sizes["execution"] // 3 + 1,
+        "execution": sizes["execution"] - (sizes["execution"] - 1) // 3,
     }
     away = {node for fault in faults if not fault["action"].startswith("lie:") for node in fault["nodes"]}
     left = Counter(sizes) - Counter(node.split(":")[0] for node in away)

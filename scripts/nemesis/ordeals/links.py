@@ -24,14 +24,14 @@ SLOW_PATIENCE_SECONDS = 240
 
 def executors_in_the_order_of(member, committees):
     size = committees.size
-    step = next(step for step in itertools.count(committees.quorum["execution"] + member // size) if math.gcd(step, size) == 1)
+    step = next(step for step in itertools.count(committees.faults + 1 + member // size) if math.gcd(step, size) == 1)
     return [committees.of["execution"][(member + index * step) % size] for index in range(size)]
 
 
 def dawdling_executors(story):
     """The executor that the member asks first answers only once an honest one is asked, and then ever later. The next ones are cut off from it.
 
-    It takes three in all, so with seven executors more than a third are away. A quorum is still left.
+    It takes three in all, so with seven executors more than a third are away from it. Enough to answer are still left.
     """
     payer, board, committees = Payer(story, "reads-are-not-starved"), story.network.switchboard, story.network.committees
     office = payer.office(MEMBER, "starved-office")

@@ -5,15 +5,18 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.FaultMargin;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * Combines all nodes' status reports into the network's height and each layer's fault margin. The reports are
- * unverified, so the tip is the highest that f + 1 nodes of one layer claim, where f may be Byzantine.
+ * unverified, so the tip is the highest that f + 1 nodes of one layer claim, where f may be Byzantine. A node that evidence
+ * convicts counts as a fault, whatever it says of itself.
  */
 final class NetworkOverview {
     /** The reports take seconds to gather, and each node notes its time only once a second. */
@@ -23,10 +26,17 @@ final class NetworkOverview {
 
     private final Genesis genesis;
     private final List<NodeReport> reports;
+    private final Set<NodeId> convicted;
     private final long height;
     private final long timeMillis;
 
+    /** For a caller that only waits for nodes to start, and so has asked for no evidence. */
     NetworkOverview(Genesis genesis, List<NodeReport> reports) {
+        this(genesis, reports, Set.of());
+    }
+
+    NetworkOverview(Genesis genesis, List<NodeReport> reports, Set<NodeId> convicted) {
+        this.convicted = convicted;
         this.genesis = genesis;
         this.reports = reports;
         height = reached(NodeReport::height);
@@ -43,13 +53,17 @@ final class NetworkOverview {
                         genesis.committee(layer),
                         of(layer).filter(this::isWell).count(),
                         of(layer)
-                                .filter(report -> report.isWorking() && !isBehind(report))
+                                .filter(report -> report.isWorking() && !isBehind(report) && !isConvicted(report))
                                 .count()))
                 .toList();
     }
 
     boolean isWell(NodeReport report) {
-        return report.isReady() && !isBehind(report);
+        return report.isReady() && !isBehind(report) && !isConvicted(report);
+    }
+
+    boolean isConvicted(NodeReport report) {
+        return convicted.contains(report.node());
     }
 
     /** Returns whether the node lags behind the tip, whatever state it claims. */
@@ -65,16 +79,22 @@ final class NetworkOverview {
         return reports.stream().filter(report -> report.node().layer() == layer);
     }
 
-    static String inWords(FaultMargin margin) {
+    String inWords(FaultMargin margin) {
         Committee committee = margin.committee();
         return "%-9s  %2d of %2d ready  %s"
                 .formatted(committee.layer(), margin.ready(), committee.size(), verdict(margin));
     }
 
-    private static String verdict(FaultMargin margin) {
+    private String verdict(FaultMargin margin) {
         long spare = margin.faultsToSpare();
         if (!margin.hasQuorum()) {
-            return "NO QUORUM: it has stopped, and needs " + margin.committee().quorum();
+            int needed = margin.committee().liveQuorum();
+            long claimToWork = of(margin.committee().layer())
+                    .filter(report -> report.isWorking() && !isBehind(report))
+                    .count();
+            return claimToWork >= needed
+                    ? "NO QUORUM without its convicted nodes: it needs " + needed
+                    : "NO QUORUM: it has stopped, and needs " + needed;
         }
         if (margin.nodesToSpare() == 0) {
             return "working, with NO MARGIN: one more fault stops it";

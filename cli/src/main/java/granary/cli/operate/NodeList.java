@@ -62,6 +62,9 @@ record NodeList(NetworkOverview overview, List<NodeReport> reports) {
     }
 
     private String state(NodeReport report) {
+        if (report.hasAnswered() && overview.isConvicted(report)) {
+            return "convicted";
+        }
         return report.isWorking() && overview.isBehind(report) ? "behind" : report.state();
     }
 

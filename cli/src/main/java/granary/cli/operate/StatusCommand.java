@@ -45,7 +45,8 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
             description = "Print where your own nodes serve their metrics, as a file for Prometheus.")
     boolean targets;
 
-    // Gains a 'ready' that is true even of a node resumed from a snapshot of its memory. Off because it takes a minute,
+    // Gains a 'ready' that also covers the blocks to come, even of a node resumed from a snapshot. Off because it takes
+    // a minute,
     // and has no answer while the chain stalls. Turn it on before you wipe or restore a storage node. See
     // journal/bugs/B181-ready-before-links-break.md.
     @Option(
@@ -75,9 +76,10 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                     return ExitCode.UNKNOWN;
                 }
                 List<NodeReport> reports = answered.get();
-                Map<String, Object> status = asJson(network, reports, metrics);
+                var overview = new NetworkOverview(network.genesis(), reports, Convictions.in(network, reports));
+                Map<String, Object> status = asJson(network, reports, overview, metrics);
                 status.put("asked_at_ms", asked.toEpochMilli());
-                common.print(status, forPeople(network, reports));
+                common.print(status, forPeople(network, reports, overview));
                 if (everySeconds <= 0) {
                     return ExitCode.DONE;
                 }
@@ -94,20 +96,26 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         return ConfirmedStatus.of(network);
     }
 
-    static Map<String, Object> asJson(LedgerAccess network, List<NodeReport> reports, boolean withMetrics) {
+    static Map<String, Object> asJson(
+            LedgerAccess network, List<NodeReport> reports, NetworkOverview overview, boolean withMetrics) {
         var status = new LinkedHashMap<String, Object>();
         status.put(
                 "nodes",
                 reports.stream()
                         .map(report -> asJson(network.genesis(), report, withMetrics))
                         .toList());
-        var overview = new NetworkOverview(network.genesis(), reports);
         status.put(
                 "layers", overview.margins().stream().map(StatusCommand::asJson).toList());
         status.put(
                 "behind",
                 reports.stream()
                         .filter(overview::isBehind)
+                        .map(report -> report.node().toString())
+                        .toList());
+        status.put(
+                "convicted",
+                reports.stream()
+                        .filter(overview::isConvicted)
                         .map(report -> report.node().toString())
                         .toList());
         status.put("genesis", network.genesisFile().toString());
@@ -125,6 +133,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         node.put("metrics", report.metricsUrl(genesis.seat(report.node())).orElse(null));
         node.put("state", report.state());
         node.put("height", report.height());
+        node.put("intact_height", report.isReady() ? report.height() : null);
         node.put("detail", report.detail());
         if (withMetrics) {
             node.put("metrics", report.metrics());
@@ -136,7 +145,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         var layer = new LinkedHashMap<String, Object>();
         layer.put("layer", margin.committee().layer().toString());
         layer.put("size", margin.committee().size());
-        layer.put("quorum", margin.committee().quorum());
+        layer.put("quorum", margin.committee().liveQuorum());
         layer.put("ready", margin.ready());
         layer.put("working", margin.working());
         layer.put("faults_to_spare", margin.faultsToSpare());
@@ -156,16 +165,16 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(groups) + "\n";
     }
 
-    private String forPeople(LedgerAccess network, List<NodeReport> reports) {
+    private String forPeople(LedgerAccess network, List<NodeReport> reports, NetworkOverview overview) {
         if (reports.stream().allMatch(NodeReport::isStopped)) {
             return "The ledger in " + network.dir() + " is not running. ./granary up resumes it.";
         }
-        var overview = new NetworkOverview(network.genesis(), reports);
         var nodes = new NodeList(overview, reports);
         var lines = new ArrayList<String>();
         lines.add("The ledger in %s is at height %,d.%n".formatted(network.dir(), overview.height()));
-        overview.margins().forEach(margin -> lines.add("  " + NetworkOverview.inWords(margin)));
+        overview.margins().forEach(margin -> lines.add("  " + overview.inWords(margin)));
         lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
+        lines.add("A ready node is intact through its height.");
         GatewayCommand.forPeople(network.dir()).ifPresent(gateway -> lines.add("\n" + gateway));
         return String.join("\n", lines);
     }

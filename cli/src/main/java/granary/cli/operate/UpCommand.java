@@ -157,11 +157,12 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
 
     private int report(LocalNetwork network, Answer first) {
         List<NodeReport> reports = network.status();
-        String margins = new NetworkOverview(network.genesis(), reports)
-                .margins().stream()
-                        .map(margin -> "  " + NetworkOverview.inWords(margin))
-                        .collect(Collectors.joining("\n", "\n\n", "\n\n"));
-        Map<String, Object> json = StatusCommand.asJson(new DemoLedgerAccess(network), reports, false);
+        var access = new DemoLedgerAccess(network);
+        var overview = new NetworkOverview(network.genesis(), reports, Convictions.in(access, reports));
+        String margins = overview.margins().stream()
+                .map(margin -> "  " + overview.inWords(margin))
+                .collect(Collectors.joining("\n", "\n\n", "\n\n"));
+        Map<String, Object> json = StatusCommand.asJson(access, reports, overview, false);
         if (first instanceof Answer.Saved saved) {
             String news = "The ledger is up. A first transfer was saved at height %,d, and its receipt verified."
                     .formatted(saved.height());

@@ -7,10 +7,12 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.TestGenesis;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -20,6 +22,8 @@ class NetworkOverviewTest {
     private static final Genesis GENESIS = new TestGenesis(NetworkSize.FULL).genesis();
 
     private final Map<NodeId, NodeReport> reports = new TreeMap<>();
+
+    private final Set<NodeId> convicted = new HashSet<>();
 
     NetworkOverviewTest() {
         GENESIS.nodes().forEach(node -> say(node, "ready", 1_000, ""));
@@ -41,11 +45,11 @@ class NetworkOverviewTest {
         first(20, NodeId::storage, NodeReport.UNREACHABLE, 0);
         first(4, NodeId::execution, NodeReport.PAUSED, 0);
 
-        assertThat(overview().margins().stream().map(NetworkOverview::inWords))
+        assertThat(overview().margins().stream().map(overview()::inWords))
                 .containsExactly(
                         "ordering   20 of 31 ready  NO QUORUM: it has stopped, and needs 21",
                         "storage    40 of 60 ready  working, with NO MARGIN: one more fault stops it",
-                        "execution   9 of 13 ready  working, with NO MARGIN for lies or lost disks; 5 more down would stop it");
+                        "execution   9 of 13 ready  working, with NO MARGIN: one more fault stops it");
     }
 
     @Test
@@ -54,6 +58,23 @@ class NetworkOverviewTest {
 
         assertThat(brief()).containsPattern("execution:5 +behind +400 +600");
         assertThat(overview().margins().getLast().faultsToSpare()).isEqualTo(3);
+    }
+
+    @Test
+    void savingStopsWithEightExecutors() {
+        first(5, NodeId::execution, NodeReport.STOPPED, 0);
+
+        assertThat(aboutExecution()).endsWith("NO QUORUM: it has stopped, and needs 9");
+    }
+
+    @Test
+    void aConvictedNodeSpendsTheMarginAlthoughItSaysThatItIsReady() {
+        convicted.add(NodeId.execution(12));
+        assertThat(aboutExecution()).isEqualTo("execution  12 of 13 ready  survives 3 more faults");
+        assertThat(brief()).containsPattern("execution:12 +convicted");
+
+        first(4, NodeId::execution, NodeReport.STOPPED, 0);
+        assertThat(aboutExecution()).endsWith("NO QUORUM without its convicted nodes: it needs 9");
     }
 
     @Test
@@ -79,7 +100,11 @@ class NetworkOverviewTest {
     }
 
     private NetworkOverview overview() {
-        return new NetworkOverview(GENESIS, List.copyOf(reports.values()));
+        return new NetworkOverview(GENESIS, List.copyOf(reports.values()), convicted);
+    }
+
+    private String aboutExecution() {
+        return overview().inWords(overview().margins().getLast());
     }
 
     private String brief() {

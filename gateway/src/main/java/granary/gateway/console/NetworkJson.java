@@ -36,7 +36,7 @@ record NetworkJson(Genesis genesis) {
         Committee committee = layer.committee();
         ObjectNode json = Json.object()
                 .put("layer", committee.layer().toString())
-                .put("quorum", committee.quorum())
+                .put("quorum", committee.liveQuorum())
                 .put("has_quorum", layer.hasQuorum())
                 .put("faults", committee.faults())
                 .put("faults_to_spare", layer.faultsToSpare());

@@ -157,8 +157,8 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
     }
 
     private static String aboutLayer(Committee layer) {
-        return "The %s layer has %d nodes, acts on the word of %d, and survives %d faulty."
-                .formatted(layer.layer(), layer.size(), layer.quorum(), layer.faults());
+        return "The %s layer has %d nodes, works while %d of them do, and survives %d faulty."
+                .formatted(layer.layer(), layer.size(), layer.liveQuorum(), layer.faults());
     }
 
     private static List<String> crowdedHosts(Committee layer) {

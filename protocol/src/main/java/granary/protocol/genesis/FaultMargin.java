@@ -16,7 +16,7 @@ public record FaultMargin(Committee committee, long ready, long working) {
      * Returns how many more nodes can stop before the layer does. The result is below zero once the layer has stopped.
      */
     public long nodesToSpare() {
-        return working - committee.quorum();
+        return working - committee.liveQuorum();
     }
 
     public boolean hasQuorum() {

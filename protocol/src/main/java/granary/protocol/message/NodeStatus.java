@@ -1,6 +1,7 @@
 package granary.protocol.message;
 
 import java.util.Locale;
+import java.util.OptionalLong;
 
 /**
  * The readiness and height that a node reports about itself.
@@ -26,6 +27,7 @@ public record NodeStatus(State state, long height, String detail) {
          * counts among its layer's faults.
          */
         REFILLING,
+        /** The node is at the tip, and {@linkplain #intactHeight intact through its height}. */
         READY,
         /** The node signs nothing, because its disk is full or failing, or it disagrees with its peers. */
         HALTED;
@@ -34,6 +36,14 @@ public record NodeStatus(State state, long height, String detail) {
         public String toString() {
             return name().toLowerCase(Locale.ROOT).replace('_', '-');
         }
+    }
+
+    /**
+     * The block through which a ready node is intact: it holds all that the chain up to there relies on it for. It claims
+     * nothing about later blocks, so the claim stays true if the node is resumed from a snapshot.
+     */
+    public OptionalLong intactHeight() {
+        return state == State.READY ? OptionalLong.of(height) : OptionalLong.empty();
     }
 
     public static NodeStatus ready(long height) {

@@ -75,6 +75,8 @@ final class MetricsPage {
                         "granary_height",
                         "The highest block that it has finalized, followed or run, according to its layer.")
                 .sample(status.height());
+        page.gauge("granary_intact_height", "The block through which it is intact while it is ready, and otherwise -1.")
+                .sample(status.intactHeight().orElse(-1));
     }
 
     private void thresholds() {
@@ -82,7 +84,7 @@ final class MetricsPage {
         byLayer(
                 "granary_layer_quorum_nodes",
                 "With fewer working nodes than this, the layer stops.",
-                Committee::quorum);
+                Committee::liveQuorum);
         byLayer(
                 "granary_layer_tolerated_faults",
                 "The faulty nodes that the layer is built to survive.",

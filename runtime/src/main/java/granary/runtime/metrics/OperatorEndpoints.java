@@ -108,6 +108,7 @@ final class OperatorEndpoints {
 
     private String inWords(NodeStatus status) {
         return node.identity().self() + " is " + status.state() + " at height " + status.height()
+                + (status.intactHeight().isPresent() ? ", and intact through that block" : "")
                 + (status.detail().isEmpty() ? "" : ": " + status.detail());
     }
 }

@@ -75,6 +75,7 @@ class OperatorHttpServerTest {
         assertThat(get("/metrics").lines())
                 .contains(
                         "granary_height 7.0",
+                        "granary_intact_height 7.0",
                         "granary_pieces_owed 4.0",
                         "granary_batches_cut_total 0.0",
                         "granary_not_listed_total 2.0",
@@ -83,7 +84,9 @@ class OperatorHttpServerTest {
                         "granary_stage_duration_seconds_bucket{stage=\"dispersal\",le=\"0.025\"} 25",
                         "granary_stage_duration_seconds_sum{stage=\"dispersal\"} 5.05")
                 .anyMatch(line -> line.startsWith("granary_received_bytes_total{kind=\"StatusRequest\"}"));
-        assertThat(get("/ready")).startsWith("HTTP/1.1 200").endsWith("storage:0 is ready at height 7\n");
+        assertThat(get("/ready"))
+                .startsWith("HTTP/1.1 200")
+                .endsWith("storage:0 is ready at height 7, and intact through that block\n");
         assertThat(get("/other")).startsWith("HTTP/1.1 404");
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.genesis.NodeId;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
-import granary.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,14 +32,24 @@ class ResumedMemoryTest {
         assertThat(layer.servesOwnPiece(node, heldBack.header())).isTrue();
     }
 
+    /** It notices nothing at first, and its links stay whole. Its claim is judged after every event. */
     @Test
-    @KnownBug(value = "B181", failsWith = "ready without a piece")
-    void itIsNotReadyEvenBeforeItHasNoticedAnything() {
-        signAndForget();
+    void itIsNeverIntactThroughABlockWhosePieceItForgot() {
+        HandCut batch = HandCut.of(layer, 0);
+        node.pause();
+        SimNode twin = node.startTwin();
+        layer.awaitWorking(twin);
+        Certified heldBack = batch.certify(layer.honest());
+        twin.crash();
+        node.resume();
+        assertThat(heldBack.holders().contains(node.id().index())).isTrue();
+        long before = layer.chain.tip().height();
+        assertThat(node.status().intactHeight().orElseThrow()).isLessThanOrEqualTo(before);
 
-        assertThat(node.isReady())
-                .as("ready without a piece that it signed for")
-                .isFalse();
+        layer.chain.append(heldBack.header().expiryMillis(), List.of(heldBack));
+        layer.world.runUntil(() -> node.status().intactHeight().orElse(0) > before, 6000);
+
+        assertThat(layer.hasOnDisk(node, batch.pieceOf(node))).isTrue();
     }
 
     /** The tip query that ends the wait must be a new one, so the orderers' old answers do not count. */

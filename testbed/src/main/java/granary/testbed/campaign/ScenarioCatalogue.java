@@ -87,7 +87,7 @@ final class ScenarioCatalogue {
                 together(KILL),
                 noQuorum(PAUSE, DISPERSER, tolerated(DISPERSER) + 1),
                 noQuorum(ISOLATE, ORDERING, tolerated(ORDERING) + 1),
-                noQuorum(KILL, EXECUTION, nodes(EXECUTION) - nodes(EXECUTION) / 3),
+                noQuorum(KILL, EXECUTION, tolerated(EXECUTION) + 1),
                 Scenario.outage("kill-everything", inEachLayer(role -> fault(KILL, role, nodes(role)))));
     }
 

@@ -311,7 +311,7 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"storage, 20", "ordering, 10", "execution, 8"})
+    @CsvSource({"storage, 20", "ordering, 10", "execution, 4"})
     void savedWithOneNodeTooFew(String layer, int mayBeAbsent) throws IOException {
         pause(layer, 0, mayBeAbsent, 7_000_000);
         pause(layer, mayBeAbsent, mayBeAbsent + 1, 5_500_000);

@@ -74,12 +74,8 @@ public final class NoQuorumNoSave {
                 .count();
     }
 
-    /** 40 of 60, 21 of 31 and 5 of 13. */
+    /** 40 of 60, 21 of 31 and 9 of 13. */
     private static int quorum(String layer, int size) {
-        return switch (layer) {
-            case "storage" -> size - size / 3;
-            case "ordering" -> size - (size - 1) / 3;
-            default -> size / 3 + 1;
-        };
+        return size - (layer.equals("storage") ? size / 3 : (size - 1) / 3);
     }
 }

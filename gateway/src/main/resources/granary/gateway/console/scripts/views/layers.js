@@ -100,8 +100,12 @@ function swatch(condition) {
 }
 
 function quorumInWords({ layer, quorum }) {
-  const purpose = { storage: 'certify a batch', ordering: 'make a block final', execution: 'seal a block' }[layer];
-  return `${quorum} signatures ${purpose}`;
+  const purpose = {
+    storage: 'signatures certify a batch',
+    ordering: 'signatures make a block final',
+    execution: 'executors must keep a block before it is saved',
+  }[layer];
+  return `${quorum} ${purpose}`;
 }
 
 function marginOf({ faults, faults_to_spare: spare, has_quorum: hasQuorum }) {
