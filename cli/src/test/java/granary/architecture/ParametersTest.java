@@ -22,7 +22,7 @@ class ParametersTest {
                       | ordering.*
                       | execution(?!\\.ledger|\\.index\\.store).*
                       | client(\\.(peer|submit|outcome|read))?
-                      | protocol\\.(dispersal|follow) )
+                      | protocol\\.(dispersal|follow.*) )
             """, Pattern.COMMENTS);
 
     /** Markers and scales of arithmetic, which tune nothing. */

@@ -3,21 +3,24 @@ package granary.ordering;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.ChainScrubber;
+import granary.ordering.chain.FinalizedChain;
 import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.WriteCoalescingDisk;
 import granary.ordering.consensus.Simplex;
-import granary.ordering.sync.ChainServer;
 import granary.ordering.vote.VoteSigner;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.follow.serve.ChainServer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.HeadersRequest;
+import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.Message;
@@ -37,6 +40,7 @@ public final class OrderingNode implements NodeMachine {
     private final Host host;
     private final EvidenceServer evidence;
     private final ChainServer server;
+    private final FinalizedChain chain;
     private final CertificateStore certificates;
     private final Simplex simplex;
     private final ChainScrubber scrubber;
@@ -47,7 +51,8 @@ public final class OrderingNode implements NodeMachine {
         var tree = BlockTree.on(deferring, identity.genesis());
         var evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
-        server = new ChainServer(host, tree.chain());
+        chain = tree.chain();
+        server = new ChainServer(host, deferring, chain);
         certificates = tree.certificates();
         simplex = new Simplex(identity, host, deferring, tree, evidenceStore, server);
         scrubber = new ChainScrubber(identity.verifier(), host, deferring, tree.chain());
@@ -98,10 +103,14 @@ public final class OrderingNode implements NodeMachine {
             case Progress progress
             when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onProgress(node, progress);
             case BlocksRequest request -> server.onBlocksRequest(sender, request);
+            case AncestorsRequest request -> server.onAncestorsRequest(sender, request);
             case HeadersRequest request -> server.onHeadersRequest(sender, request);
             case TipRequest request -> {
                 if (simplex.hasCaughtUp()) {
-                    server.onTipRequest(sender, request, certificates);
+                    VoteCertificate latest =
+                            certificates.latestAbove(chain.head().view());
+                    host.network()
+                            .send(sender, new Tip(request.nonce(), chain.head(), chain.headFinalization(), latest));
                 }
             }
             case EvidenceRequest request -> evidence.onRequest(sender, request);

@@ -2,9 +2,9 @@ package granary.cli.operate;
 
 import granary.execution.index.ExecutionInventory;
 import granary.ordering.OrderingInventory;
-import granary.ordering.vote.StampRange;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.Layer;
+import granary.protocol.mark.StampRange;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
@@ -162,7 +162,7 @@ final class DatabaseInspection {
                         evidenceStore.answer(new EvidenceRequest(0, index)).evidence())
                 .takeWhile(Objects::nonNull)
                 .forEach(item ->
-                        evidence.add(item.accused() + ": " + item.getClass().getSimpleName()));
+                        evidence.add(item.offender() + ": " + item.getClass().getSimpleName()));
     }
 
     private void readTable(Disk disk, int tag, String name) {

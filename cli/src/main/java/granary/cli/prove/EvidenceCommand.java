@@ -125,13 +125,13 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
             answered.accept(node);
             items.stream()
                     .map(item -> new EvidenceFile(item.value()))
-                    .forEach(file -> offences.putIfAbsent(file.evidence().accused() + " " + file.charge(), file));
+                    .forEach(file -> offences.putIfAbsent(file.evidence().offender() + " " + file.charge(), file));
         }));
         return offences.values();
     }
 
     private static Path export(EvidenceFile file, Genesis genesis, Path folder) {
-        String accused = file.evidence().accused().toString().replace(':', '-');
+        String accused = file.evidence().offender().replace(':', '-');
         String tag = HashDomain.LEAF.hash(file.evidence()).toString().substring(0, 12);
         Path target = folder.resolve("%s-%s-%s.json".formatted(accused, file.kind(), tag));
         try {
@@ -145,7 +145,7 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
 
     private static Map<String, Object> fields(EvidenceFile file, Genesis genesis) {
         var fields = new LinkedHashMap<String, Object>();
-        fields.put("accused", file.evidence().accused().toString());
+        fields.put("accused", file.evidence().offender());
         fields.put("owner", file.owner(genesis));
         fields.put("kind", file.kind());
         fields.put("charge", file.charge());
@@ -153,6 +153,6 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
     }
 
     private static String sentence(EvidenceFile file, Genesis genesis) {
-        return "%s, run by %s, %s.".formatted(file.evidence().accused(), file.owner(genesis), file.charge());
+        return "%s, run by %s, %s.".formatted(file.evidence().offender(), file.owner(genesis), file.charge());
     }
 }

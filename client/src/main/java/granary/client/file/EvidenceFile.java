@@ -2,6 +2,7 @@ package granary.client.file;
 
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Principal;
 import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,6 +33,7 @@ public record EvidenceFile(Evidence evidence) {
             case Evidence.ConflictingRoots _ -> "conflicting-roots";
             case Evidence.FalseRoot _ -> "false-root";
             case Evidence.VoidBatch _ -> "void-batch";
+            case Evidence.Fork _ -> "fork";
         };
     }
 
@@ -45,17 +47,19 @@ public record EvidenceFile(Evidence evidence) {
             case Evidence.FalseRoot(var _, var truth, var _) -> "signed a false root for height " + truth.height();
             case Evidence.VoidBatch(var signed, var _) ->
                 "signed the void batch " + signed.header().id();
+            case Evidence.Fork fork -> "finalized two blocks for height " + fork.height();
         };
     }
 
     /** Returns the name of the member that runs the accused node. */
     public String owner(Genesis genesis) {
-        return genesis.ownerOf(evidence.accused()).name();
+        Principal accused = evidence.accused();
+        return accused == null ? "several members" : genesis.ownerOf(accused).name();
     }
 
     public String toJson(Genesis genesis) {
         ObjectNode json = ProofJson.begin(FORMAT, genesis)
-                .put("accused", evidence.accused().toString())
+                .put("accused", evidence.offender())
                 .put("owner", owner(genesis))
                 .put("kind", kind())
                 .put("charge", charge());

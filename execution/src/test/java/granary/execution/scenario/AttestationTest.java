@@ -100,7 +100,7 @@ class AttestationTest {
 
         assertThat(client.evidenceOf(honest))
                 .anyMatch(evidence -> evidence instanceof Evidence.ConflictingRoots
-                        && evidence.accused().equals(liar.id()));
+                        && liar.id().equals(evidence.accused()));
     }
 
     /** The signer alone ran a block that is lost, and has forgotten it with its disk. Another block takes that height. */

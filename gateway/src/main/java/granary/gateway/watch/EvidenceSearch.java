@@ -3,7 +3,6 @@ package granary.gateway.watch;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Principal;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
@@ -23,7 +22,7 @@ final class EvidenceSearch {
      */
     private static final Duration MEMORY = Duration.ofMinutes(5);
 
-    private record Offence(Principal accused, Class<? extends Evidence> kind) {}
+    private record Offence(String offender, Class<? extends Evidence> kind) {}
 
     /**
      * What one node has shown so far. An honest node lists one valid item for each offence. A node that sends an
@@ -60,7 +59,7 @@ final class EvidenceSearch {
             }
             Evidence evidence = item.get();
             source.discredited = !provenFaults.provesFaulty(evidence)
-                    || !source.shown.add(new Offence(evidence.accused(), evidence.getClass()));
+                    || !source.shown.add(new Offence(evidence.offender(), evidence.getClass()));
         }
     }
 }

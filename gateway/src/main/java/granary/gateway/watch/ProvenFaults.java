@@ -21,11 +21,14 @@ final class ProvenFaults {
 
     /** Verifies the evidence if need be, and returns whether this or earlier evidence proves the accused faulty. */
     boolean provesFaulty(Evidence evidence) {
-        if (!charges.containsKey(evidence.accused())
-                && verifier.evidence(evidence).holds()) {
-            charges.putIfAbsent(evidence.accused(), new EvidenceFile(evidence).charge());
+        Principal accused = evidence.accused();
+        if (accused == null) {
+            return verifier.evidence(evidence).holds();
         }
-        return charges.containsKey(evidence.accused());
+        if (!charges.containsKey(accused) && verifier.evidence(evidence).holds()) {
+            charges.putIfAbsent(accused, new EvidenceFile(evidence).charge());
+        }
+        return charges.containsKey(accused);
     }
 
     Map<Principal, String> all() {

@@ -3,6 +3,7 @@ package granary.ordering.chain;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
+import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.UnreadableDataException;

@@ -10,6 +10,9 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
+import granary.protocol.follow.serve.FinalBlocks;
+import granary.protocol.follow.serve.RecentBlocks;
+import granary.protocol.follow.serve.ServedChain;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
@@ -37,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing here is synced: a block is final whether or not this node remembers it.
  */
-public final class FinalizedChain {
+public final class FinalizedChain implements ServedChain {
     /** Pending blocks become final in writes of about this size at most. */
     static final int MAX_COMMIT_BYTES = 2 << 20;
 
@@ -111,6 +114,7 @@ public final class FinalizedChain {
         return block;
     }
 
+    @Override
     public BlockHeader head() {
         return head;
     }
@@ -127,12 +131,18 @@ public final class FinalizedChain {
         return headReservations;
     }
 
+    @Override
     public RecentBlocks recent() {
         return recent;
     }
 
-    public FinalBlocks.OnDisk onDisk() {
-        return new FinalBlocks.OnDisk(disk);
+    public FinalBlocks onDisk() {
+        return storedOn(disk);
+    }
+
+    @Override
+    public FinalBlocks storedOn(Disk read) {
+        return new StoredFinalBlocks(read);
     }
 
     /** Returns the final block of that height if this node has it, even if it is not written yet. */
@@ -141,6 +151,7 @@ public final class FinalizedChain {
     }
 
     /** The highest head that {@link #onDisk} is sure to show. */
+    @Override
     public long writtenHeight() {
         return writtenHeight;
     }

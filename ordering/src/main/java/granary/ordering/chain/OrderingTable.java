@@ -3,6 +3,7 @@ package granary.ordering.chain;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.mark.StampRange;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
@@ -30,7 +31,7 @@ public enum OrderingTable {
     /** The view of each pending block that has left memory, by its digest. */
     PENDING_VIEWS(11),
     /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
-    STAMPS(20);
+    STAMPS(StampRange.TABLE);
 
     private static final int ENTRIES_PER_SCAN = 64;
 

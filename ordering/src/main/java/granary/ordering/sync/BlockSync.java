@@ -2,11 +2,11 @@ package granary.ordering.sync;
 
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
-import granary.ordering.chain.FinalBlocks;
 import granary.ordering.chain.FinalizedChain;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;

@@ -1,7 +1,6 @@
 /**
  * Exchanging missing certificates and blocks. The {@code BackfillClient} and the {@code BackfillServer} deal with
- * recent views. {@code BlockSync} fetches final blocks for an orderer that is far behind, and the {@code ChainServer}
- * serves them to orderers and to every follower of the chain.
+ * recent views. {@code BlockSync} fetches final blocks for an orderer that is far behind.
  */
 @NullMarked
 package granary.ordering.sync;

@@ -9,6 +9,7 @@ import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.mark.StampRange;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.VoteMark.Stamp;

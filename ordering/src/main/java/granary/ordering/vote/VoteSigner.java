@@ -8,6 +8,7 @@ import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.mark.VoteMarker;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.NodeIdentity;

@@ -3,9 +3,9 @@ package granary.ordering.scenario;
 import static granary.ordering.scenario.Stage.notarize;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.ordering.vote.StampRange;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
+import granary.protocol.mark.StampRange;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.port.VoteMark.Stamp;

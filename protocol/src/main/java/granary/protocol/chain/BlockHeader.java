@@ -34,6 +34,14 @@ public record BlockHeader(long view, long height, long parentView, Hash parent, 
                 && parent.equals(previous.digest());
     }
 
+    /** Whether the two headers alone show that no chain holds both. */
+    public boolean excludes(BlockHeader other) {
+        if (height > other.height) {
+            return other.excludes(this);
+        }
+        return height == other.height ? !equals(other) : other.height - 1 == height && !other.parent.equals(digest());
+    }
+
     @Override
     public void write(LayoutWriter out) {
         out.i64(view).i64(height).i64(parentView).put(parent).i64(timeMillis).put(payload);

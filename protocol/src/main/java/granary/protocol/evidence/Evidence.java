@@ -2,24 +2,35 @@ package granary.protocol.evidence;
 
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Branch;
 import granary.protocol.chain.Vote;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A proof of Byzantine behaviour, made of signatures that no honest node or member gives. It is only a claim until a
  * verifier has checked it.
  */
 public sealed interface Evidence extends Encodable {
+    /** Is null if the evidence convicts a layer, and no single node of it. */
+    @Nullable
     Principal accused();
+
+    /** Names the accused, or else the layer. */
+    default String offender() {
+        return Objects.toString(accused(), Layer.ORDERING.toString());
+    }
 
     static Evidence read(LayoutReader in) {
         return switch (in.u8()) {
@@ -27,6 +38,7 @@ public sealed interface Evidence extends Encodable {
             case 2 -> new ConflictingRoots(Attestation.readSigned(in), Attestation.readSigned(in));
             case 3 -> new FalseRoot(Attestation.readSigned(in), Attestation.read(in), CommitteeSignatures.read(in));
             case 4 -> new VoidBatch(SignedHeader.read(in), in.each(in.u8(), Piece::read));
+            case 5 -> new Fork(Branch.read(in), Branch.read(in));
             default -> throw new MalformedException("unknown kind of evidence");
         };
     }
@@ -65,6 +77,27 @@ public sealed interface Evidence extends Encodable {
         @Override
         public void write(LayoutWriter out) {
             out.u8(3).put(lie).put(truth).put(witnesses);
+        }
+    }
+
+    /**
+     * Two final branches whose first headers exclude each other. More than a third of the orderers have then lied or lost
+     * their votes. Finalizations of different views do not show which.
+     */
+    record Fork(Branch first, Branch second) implements Evidence {
+        @Override
+        public @Nullable Principal accused() {
+            return null;
+        }
+
+        /** The height at which the branches have different blocks. They may have parted lower down. */
+        public long height() {
+            return Math.min(first.first().height(), second.first().height());
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(5).put(first).put(second);
         }
     }
 

@@ -39,10 +39,10 @@ final class ChainTipQuery {
     private long highestView;
     private long viewAtStart = Long.MAX_VALUE;
 
-    ChainTipQuery(Verifier verifier, Host host, Runnable rose) {
+    ChainTipQuery(Verifier verifier, Host host, Committee orderers, Runnable rose) {
         this.verifier = verifier;
         this.host = host;
-        this.orderers = verifier.genesis().ordering();
+        this.orderers = orderers;
         this.rose = rose;
         this.nonce = host.random().nextLong();
         this.tip = BlockHeader.first(verifier.genesis());

@@ -33,7 +33,7 @@ public final class LedgerTimeWait implements Machine {
         this.spanMillis = spanMillis;
         this.done = done;
         orderers = verifier.genesis().ordering();
-        tipQuery = new ChainTipQuery(verifier, host, () -> {});
+        tipQuery = new ChainTipQuery(verifier, host, verifier.genesis().ordering(), () -> {});
     }
 
     @Override

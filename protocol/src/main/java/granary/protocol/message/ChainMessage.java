@@ -7,16 +7,22 @@ import granary.protocol.codec.MalformedException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The messages with which nodes and clients follow the finalized chain. Anybody may ask an orderer. */
+/** The messages with which nodes and clients follow the finalized chain. Anybody may ask an orderer or an executor. */
 public sealed interface ChainMessage extends Message {
     /**
-     * Asks for the blocks from this height on. An orderer that has none yet keeps each peer's latest request, and answers
+     * Asks for the blocks from this height on. A node that has none yet keeps each peer's latest request, and answers
      * it when it has.
      */
     record BlocksRequest(long fromHeight) implements ChainMessage {}
 
     /** Carries as many blocks as fit in about a megabyte. */
     record Blocks(ChainSegment segment) implements ChainMessage {}
+
+    /** Asks for the blocks between these heights. If they do not all fit, the highest come first. */
+    record AncestorsRequest(long fromHeight, long throughHeight) implements ChainMessage {}
+
+    /** Carries about a megabyte of blocks, which end at the height that was asked for. */
+    record Ancestors(ChainSegment segment) implements ChainMessage {}
 
     /** Asks for the headers of the final blocks between these heights. If they do not all fit, the highest come first. */
     record HeadersRequest(long fromHeight, long throughHeight) implements ChainMessage {}
@@ -41,7 +47,7 @@ public sealed interface ChainMessage extends Message {
     record TipRequest(long nonce) implements ChainMessage {}
 
     /**
-     * The highest finalized block that the orderer knows. The finalization is absent only for block 0.
+     * The highest finalized block that an orderer knows, or the last that an executor has echoed. The finalization is absent only for block 0.
      *
      * @param latest a certificate of the highest view that it has one of, if that is above the block's. Others may have
      *     seen that view become final

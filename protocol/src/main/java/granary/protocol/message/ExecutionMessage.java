@@ -1,6 +1,7 @@
 package granary.protocol.message;
 
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Signed;
@@ -8,6 +9,12 @@ import granary.protocol.state.Attestation;
 
 /** The messages that executors send to each other and to the other layers. */
 public sealed interface ExecutionMessage extends Message {
+    /**
+     * Tells the other executors that the sender has synced this block in its block log, and so stands by it and its
+     * ancestors. It needs no signature, since nobody passes it on.
+     */
+    record Echoed(BlockHeader block) implements ExecutionMessage {}
+
     /** Carries an executor's attestation to the other executors, at every height. */
     record Attested(Signed<Attestation> attestation) implements ExecutionMessage {}
 

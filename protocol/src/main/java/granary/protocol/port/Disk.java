@@ -46,7 +46,7 @@ public interface Disk {
     /** Calls back once these writes, and all before them, will survive a loss of power. */
     void sync(Writes writes, Runnable durable);
 
-    /** The record that is kept outside this disk, and that a copy of it leaves out. Only an orderer's disk has one. */
+    /** The record that is kept outside this disk, and that a copy of it leaves out. A storage node's disk has none. */
     default VoteMark voteMark() {
         throw new IllegalStateException("this disk has no vote mark beside it");
     }

@@ -6,12 +6,12 @@ import granary.protocol.codec.LayoutWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The port to the one small record that an orderer keeps outside its {@link Disk}, so that it stays as it is when an
+ * The port to the one small record that an orderer or an executor keeps outside its {@link Disk}, so that it stays as it is when an
  * older copy of the data is restored. A write that fails ends the machine, as a write to the disk does.
  */
 public interface VoteMark {
     /**
-     * Names one sync of an orderer's disk.
+     * Names one sync of a node's disk.
      *
      * @param incarnation is drawn at random at each start, so that two histories of one disk never share a stamp
      * @param count numbers that incarnation's syncs

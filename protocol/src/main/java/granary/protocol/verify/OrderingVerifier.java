@@ -2,6 +2,7 @@ package granary.protocol.verify;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Branch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -79,6 +80,14 @@ public final class OrderingVerifier {
     public Verdict<List<BlockHeader>> ancestors(List<BlockHeader> headers, BlockHeader knownFinal) {
         return Verified.unless(
                 knownFinal.follows(headers.getLast()) && isLinked(headers) ? null : Fault.BROKEN_CHAIN, headers);
+    }
+
+    public Verdict<Branch> branch(Branch branch) {
+        return Verified.unless(
+                isLinked(branch.headers())
+                        ? faultInFinality(branch.headers().getLast().digest(), branch.finalization())
+                        : Fault.BROKEN_CHAIN,
+                branch);
     }
 
     private Verdict<ChainSegment> withFinalization(ChainSegment segment) {

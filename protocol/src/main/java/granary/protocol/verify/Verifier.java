@@ -86,6 +86,10 @@ public final class Verifier {
                 lie.statement().conflictsWith(truth)
                         && execution.attestation(lie).holds()
                         && execution.agreed(truth, witnesses).holds();
+            case Evidence.Fork(var first, var second) ->
+                first.first().excludes(second.first())
+                        && ordering.branch(first).holds()
+                        && ordering.branch(second).holds();
             case Evidence.VoidBatch batch ->
                 signedPieces(batch)
                         .filter(pieces -> !batches.batch(batch.signedHeader().header(), pieces)

@@ -10,6 +10,8 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ChainMessage.Ancestors;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Headers;
@@ -28,9 +30,10 @@ final class ChainWire {
             case BlocksRequest(var fromHeight) -> out.setBlocksRequest(fromHeight);
             case Blocks(var segment) -> out.setBlocks(pack(segment));
             case HeadersRequest(var fromHeight, var throughHeight) ->
-                out.setHeadersRequest(Chain.HeadersRequest.newBuilder()
-                        .setFromHeight(fromHeight)
-                        .setThroughHeight(throughHeight));
+                out.setHeadersRequest(heights(fromHeight, throughHeight));
+            case AncestorsRequest(var fromHeight, var throughHeight) ->
+                out.setAncestorsRequest(heights(fromHeight, throughHeight));
+            case Ancestors(var segment) -> out.setAncestors(pack(segment));
             case Headers(var headers) ->
                 out.setHeaders(Chain.Headers.newBuilder().addAllHeaders(packAll(headers)));
             case TipRequest(var nonce) -> out.setTipRequest(nonce);
@@ -43,6 +46,10 @@ final class ChainWire {
         };
     }
 
+    private static Chain.Heights.Builder heights(long fromHeight, long throughHeight) {
+        return Chain.Heights.newBuilder().setFromHeight(fromHeight).setThroughHeight(throughHeight);
+    }
+
     static ChainMessage decode(Chain in) {
         return switch (in.getKindCase()) {
             case BLOCKS_REQUEST -> new BlocksRequest(in.getBlocksRequest());
@@ -51,6 +58,11 @@ final class ChainWire {
                 new HeadersRequest(
                         in.getHeadersRequest().getFromHeight(),
                         in.getHeadersRequest().getThroughHeight());
+            case ANCESTORS_REQUEST ->
+                new AncestorsRequest(
+                        in.getAncestorsRequest().getFromHeight(),
+                        in.getAncestorsRequest().getThroughHeight());
+            case ANCESTORS -> new Ancestors(unpack(in.getAncestors(), ChainSegment::read));
             case HEADERS -> new Headers(unpackAll(in.getHeaders().getHeadersList(), BlockHeader::read));
             case TIP_REQUEST -> new TipRequest(in.getTipRequest());
             case TIP ->

@@ -57,15 +57,15 @@ public record Direction(End from, End to) {
 
     private boolean carriesChain(Envelope envelope) {
         return switch (envelope.getChain().getKindCase()) {
-            case BLOCKS, HEADERS, TIP -> from == End.ORDERER;
-            case BLOCKS_REQUEST, HEADERS_REQUEST, TIP_REQUEST, KIND_NOT_SET -> true;
+            case BLOCKS, ANCESTORS, HEADERS, TIP -> from == End.ORDERER || from == End.EXECUTOR;
+            case BLOCKS_REQUEST, ANCESTORS_REQUEST, HEADERS_REQUEST, TIP_REQUEST, KIND_NOT_SET -> true;
         };
     }
 
     private boolean carriesExecution(Envelope envelope) {
         return switch (envelope.getExecution().getKindCase()) {
             case CHUNK_REQUEST, CHUNK -> is(End.EXECUTOR, End.EXECUTOR);
-            case ATTESTED, ATTESTATION_REQUEST, PROGRESS, VOIDED, KIND_NOT_SET -> true;
+            case ECHOED, ATTESTED, ATTESTATION_REQUEST, PROGRESS, VOIDED, KIND_NOT_SET -> true;
         };
     }
 

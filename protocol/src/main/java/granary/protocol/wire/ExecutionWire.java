@@ -4,12 +4,14 @@ import static granary.protocol.wire.ProtobufFields.pack;
 import static granary.protocol.wire.ProtobufFields.unpack;
 
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.ExecutionMessage.AttestationRequest;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
+import granary.protocol.message.ExecutionMessage.Echoed;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.state.Attestation;
@@ -23,6 +25,7 @@ final class ExecutionWire {
         Execution.Builder out = Execution.newBuilder();
         return switch (message) {
             case Attested(var attestation) -> out.setAttested(pack(attestation));
+            case Echoed(var block) -> out.setEchoed(pack(block));
             case Progress(var height) -> out.setProgress(height);
             case Voided(var batch) -> out.setVoided(pack(batch));
             case AttestationRequest(var height) -> out.setAttestationRequest(height);
@@ -41,6 +44,7 @@ final class ExecutionWire {
     static ExecutionMessage decode(Execution in) {
         return switch (in.getKindCase()) {
             case ATTESTED -> new Attested(unpack(in.getAttested(), Attestation::readSigned));
+            case ECHOED -> new Echoed(unpack(in.getEchoed(), BlockHeader::read));
             case PROGRESS -> new Progress(in.getProgress());
             case VOIDED -> new Voided(unpack(in.getVoided(), SignedHeader::read));
             case ATTESTATION_REQUEST -> new AttestationRequest(in.getAttestationRequest());

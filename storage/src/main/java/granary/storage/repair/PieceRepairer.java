@@ -26,6 +26,7 @@ import granary.storage.store.StoredPiece;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -202,7 +203,12 @@ public final class PieceRepairer {
                 return;
             }
             if (rebuilt.evidence() != null) {
-                host.monitor().blame(rebuilt.evidence().value().accused().asPeer(), Fault.BAD_CODING);
+                host.monitor()
+                        .blame(
+                                Objects.requireNonNull(
+                                                rebuilt.evidence().value().accused())
+                                        .asPeer(),
+                                Fault.BAD_CODING);
                 evidenceStore.keep(rebuilt.evidence());
             }
             host.monitor().count("pieces_repaired", 1);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class EvidenceStore {
     private static final byte[] FIRST_KEY = {0, 1};
     private static final byte[] PAST_KEYS = {0, 2};
-    private static final int KINDS = 4;
+    private static final int KINDS = 5;
 
     private final Disk disk;
 
@@ -38,12 +38,12 @@ public final class EvidenceStore {
 
     /** Whether there is no need to gather, or check, more evidence like this. */
     public boolean has(Principal accused, Class<? extends Evidence> kind) {
-        return kept.contains(label(accused, kind));
+        return kept.contains(label(accused.toString(), kind));
     }
 
     public void keep(Verified<Evidence> verified) {
         Evidence evidence = verified.value();
-        Bytes label = label(evidence.accused(), evidence.getClass());
+        Bytes label = label(evidence.offender(), evidence.getClass());
         if (!kept.contains(label)) {
             kept.add(label);
             disk.sync(new Writes().put(label.array(), new byte[0]).put(itemKey(label), evidence.encode()), () -> {});
@@ -76,10 +76,10 @@ public final class EvidenceStore {
                 request, stored == null ? null : UnreadableDataException.decodeStored(stored, Evidence::read));
     }
 
-    private static Bytes label(Principal accused, Class<? extends Evidence> kind) {
+    private static Bytes label(String offender, Class<? extends Evidence> kind) {
         return Bytes.wrap(new LayoutWriter()
                 .raw(FIRST_KEY)
-                .text(accused.toString())
+                .text(offender)
                 .text(kind.getSimpleName())
                 .toArray());
     }

@@ -60,9 +60,10 @@ final class FairBlame implements Observer {
         for (Evidence evidence : evidenceKeptBy(indexer)) {
             Violation.unless(
                     world.keys().verifier().evidence(evidence).holds(), () -> indexer + " keeps false " + evidence);
+            Principal accused = evidence.accused();
             Violation.unless(
-                    isFaulty(evidence.accused()) || pastLies.explain(evidence),
-                    () -> indexer + " keeps evidence against honest " + evidence.accused() + ": " + evidence);
+                    accused == null || isFaulty(accused) || pastLies.explain(evidence),
+                    () -> indexer + " keeps evidence against honest " + accused + ": " + evidence);
         }
     }
 

@@ -1,4 +1,4 @@
-package granary.ordering.vote;
+package granary.protocol.mark;
 
 import granary.protocol.port.Disk;
 import granary.protocol.port.VoteMark;
@@ -10,11 +10,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Syncs votes so that no copy of the disk that lacks one can pass for the disk. Each sync gets a new stamp, which goes
- * to the disk first and then to the {@link VoteMark}, and only then may the vote leave. A crash between the two leaves a
+ * Syncs votes or echoes so that no copy of the disk that lacks one can pass for the disk. Each sync gets a new stamp, which goes
+ * to the disk first and then to the {@link VoteMark}, and only then may the vote or echo leave. A crash between the two leaves a
  * mark that the disk's {@link StampRange} admits. {@code spec/mark.pml} is a model of these rules.
  */
-final class VoteMarker {
+public final class VoteMarker {
     private final Disk disk;
     private final VoteMark mark;
     private final long incarnation;
@@ -25,7 +25,7 @@ final class VoteMarker {
     private long syncedCount;
     private boolean writingMark;
 
-    VoteMarker(Disk disk, long incarnation) {
+    public VoteMarker(Disk disk, long incarnation) {
         this.disk = disk;
         this.incarnation = incarnation;
         mark = disk.voteMark();
@@ -33,13 +33,13 @@ final class VoteMarker {
         vouchesForDisk = StampRange.on(disk).admits(confirmed);
     }
 
-    /** Whether the mark showed, at this start, that the disk holds every vote that has ever left. */
-    boolean vouchesForDisk() {
+    /** Whether the mark showed, at this start, that the disk holds every vote or echo that has ever left. */
+    public boolean vouchesForDisk() {
         return vouchesForDisk;
     }
 
-    /** This makes the mark vouch for the disk. So unless it does already, the writes must hold a new fence. */
-    void sync(Writes writes, Runnable durable) {
+    /** This makes the mark vouch for the disk. So unless it does already, the writes must record the loss, as a new fence does. */
+    public void sync(Writes writes, Runnable durable) {
         var stamp = new Stamp(incarnation, ++issuedCount);
         var range = new StampRange(Objects.requireNonNullElse(confirmed, stamp), stamp);
         disk.sync(range.putIn(writes), () -> {

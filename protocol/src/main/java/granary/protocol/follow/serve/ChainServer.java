@@ -1,25 +1,22 @@
-package granary.ordering.sync;
+package granary.protocol.follow.serve;
 
-import granary.ordering.chain.CertificateStore;
-import granary.ordering.chain.FinalBlocks;
-import granary.ordering.chain.FinalizedChain;
-import granary.ordering.view.DeadlineTimer;
 import granary.protocol.chain.Block;
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.MeteredDisk;
 import granary.protocol.limit.SharedRate;
+import granary.protocol.message.ChainMessage.Ancestors;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Headers;
 import granary.protocol.message.ChainMessage.HeadersRequest;
-import granary.protocol.message.ChainMessage.Tip;
-import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,9 +26,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Serves final blocks to the chain's followers, and to orderers that are syncing. It keeps one pending request for each
- * peer, and answers when the blocks exist and the peer's rate limit allows. The disk is read only in the background,
- * and the limits bound what the voting thread spends on sending. Members have a separate limit, so they cannot slow the
+ * Serves final blocks to the chain's followers, and to nodes that fill in their history. It keeps one pending request for
+ * each peer, and one for ancestors beside it, and answers when the blocks exist and the peer's rate limit allows. The disk is read only in the background,
+ * and the limits bound what the main thread spends on sending. Members have a separate limit, so they cannot slow the
  * nodes.
  */
 public final class ChainServer {
@@ -45,19 +42,24 @@ public final class ChainServer {
     private static final long REQUEST_COST_BYTES = 8 << 10;
 
     private final Host host;
-    private final FinalizedChain chain;
+    private final Disk disk;
+    private final ServedChain chain;
     private final SharedRate members;
     private final SharedRate nodes;
-    private final DeadlineTimer timer;
-    private final Map<Peer, Request> parked = new LinkedHashMap<>();
+    private final Map<Slot, Request> parked = new LinkedHashMap<>();
 
     /** The payers for whom the disk is being read. Each has one read at a time, since it is charged only afterwards. */
     private final Set<Peer> reading = new HashSet<>();
+
+    private Clock.Timer timer = Clock.Timer.NONE;
+    private long wakeMillis = Long.MAX_VALUE;
 
     private enum Kind {
         /** Blocks, from the lowest up. */
         BLOCKS,
         /** Blocks, from the highest down. */
+        ANCESTORS,
+        /** The same, for an orderer that syncs. */
         HISTORY,
         /** Headers, from the highest down. */
         HEADERS
@@ -66,14 +68,17 @@ public final class ChainServer {
     /** A pending request for a range of heights. */
     private record Request(long fromHeight, long throughHeight, Kind kind) {}
 
+    /** A node that fills in its history goes on following the chain, so neither request may replace the other. */
+    private record Slot(Peer peer, boolean forAncestors) {}
+
     private record Answer(Message message, long bytes) {}
 
-    public ChainServer(Host host, FinalizedChain chain) {
+    public ChainServer(Host host, Disk disk, ServedChain chain) {
         this.host = host;
+        this.disk = disk;
         this.chain = chain;
         members = new SharedRate(host.clock(), MEMBERS_BYTES_PER_SECOND, BURST_BYTES);
         nodes = new SharedRate(host.clock(), NODES_BYTES_PER_SECOND, BURST_BYTES);
-        timer = new DeadlineTimer(host.clock(), this::serveParked);
     }
 
     public void onBlocksRequest(Peer peer, BlocksRequest request) {
@@ -81,50 +86,43 @@ public final class ChainServer {
     }
 
     public void onHistoryRequest(NodeId peer, HistoryRequest request) {
-        long fromHeight = Math.max(1, request.fromHeight());
-        long throughHeight = Math.min(request.throughHeight(), chain.writtenHeight());
-        if (fromHeight <= throughHeight) {
-            park(peer, new Request(fromHeight, throughHeight, Kind.HISTORY));
-        }
+        parkIfWritten(
+                peer, request.fromHeight(), Math.min(request.throughHeight(), chain.writtenHeight()), Kind.HISTORY);
+    }
+
+    public void onAncestorsRequest(Peer peer, AncestorsRequest request) {
+        parkIfWritten(peer, request.fromHeight(), request.throughHeight(), Kind.ANCESTORS);
     }
 
     public void onHeadersRequest(Peer peer, HeadersRequest request) {
-        long fromHeight = Math.max(1, request.fromHeight());
-        if (fromHeight <= request.throughHeight() && request.throughHeight() <= chain.writtenHeight()) {
-            park(peer, new Request(fromHeight, request.throughHeight(), Kind.HEADERS));
-        }
-    }
-
-    public void onTipRequest(Peer peer, TipRequest request, CertificateStore certificates) {
-        BlockHeader head = chain.head();
-        host.network()
-                .send(
-                        peer,
-                        new Tip(
-                                request.nonce(),
-                                head,
-                                chain.headFinalization(),
-                                certificates.latestAbove(head.view())));
+        parkIfWritten(peer, request.fromHeight(), request.throughHeight(), Kind.HEADERS);
     }
 
     public void forget(Peer peer) {
-        parked.remove(peer);
+        parked.remove(new Slot(peer, false));
+        parked.remove(new Slot(peer, true));
     }
 
     public void serveParked() {
-        for (Peer peer : List.copyOf(parked.keySet())) {
-            serve(peer);
+        List.copyOf(parked.keySet()).forEach(this::serve);
+    }
+
+    private void parkIfWritten(Peer peer, long fromHeight, long throughHeight, Kind kind) {
+        if (Math.max(1, fromHeight) <= throughHeight && throughHeight <= chain.writtenHeight()) {
+            park(peer, new Request(Math.max(1, fromHeight), throughHeight, kind));
         }
     }
 
     private void park(Peer peer, Request request) {
-        parked.remove(peer);
-        parked.put(peer, request);
-        serve(peer);
+        var slot = new Slot(peer, request.kind() == Kind.ANCESTORS);
+        parked.remove(slot);
+        parked.put(slot, request);
+        serve(slot);
     }
 
-    private void serve(Peer peer) {
-        Request request = parked.get(peer);
+    private void serve(Slot slot) {
+        Peer peer = slot.peer();
+        Request request = parked.get(slot);
         if (request == null
                 || request.fromHeight() > chain.head().height()
                 || reading.contains(SharedRate.payerOf(peer))
@@ -133,19 +131,19 @@ public final class ChainServer {
             return;
         }
         if (request.kind() == Kind.BLOCKS && chain.recent().reachesBackTo(request.fromHeight())) {
-            parked.remove(peer);
+            parked.remove(slot);
             answer(peer, read(chain.recent(), request), 0);
         } else if (reading.size() < MAX_READS_AT_ONCE && request.fromHeight() <= chain.writtenHeight()) {
-            parked.remove(peer);
+            parked.remove(slot);
             readFromDisk(peer, request);
         }
     }
 
     private void readFromDisk(Peer peer, Request request) {
-        var metered = new MeteredDisk(chain.onDisk().disk());
-        var disk = new FinalBlocks.OnDisk(metered);
+        var metered = new MeteredDisk(disk);
+        FinalBlocks stored = chain.storedOn(metered);
         reading.add(SharedRate.payerOf(peer));
-        host.workers().runInBackground(() -> read(disk, request), found -> {
+        host.workers().runInBackground(() -> read(stored, request), found -> {
             reading.remove(SharedRate.payerOf(peer));
             answer(peer, found, metered.costBytes());
             serveParked();
@@ -157,6 +155,9 @@ public final class ChainServer {
             case BLOCKS ->
                 blocks.segmentFrom(request.fromHeight())
                         .map(segment -> new Answer(new Blocks(segment), bytesOf(segment)));
+            case ANCESTORS ->
+                blocks.segmentThrough(request.fromHeight(), request.throughHeight())
+                        .map(segment -> new Answer(new Ancestors(segment), bytesOf(segment)));
             case HISTORY ->
                 blocks.segmentThrough(request.fromHeight(), request.throughHeight())
                         .map(segment -> new Answer(new History(segment), bytesOf(segment)));
@@ -172,7 +173,7 @@ public final class ChainServer {
                 + HEADER_BYTES * segment.bridge().size();
     }
 
-    /** Blocks in one of this node's own gaps get no answer, and the peer turns to another orderer. */
+    /** Blocks in one of this node's own gaps get no answer, and the peer turns to another node. */
     private void answer(Peer peer, Optional<Answer> found, long bytesRead) {
         found.ifPresent(answer -> host.network().send(peer, answer.message()));
         // Whole blocks are read even where only their headers are sent.
@@ -185,8 +186,14 @@ public final class ChainServer {
     /** If the peer must wait, the timer is set for the end of the wait. */
     private boolean isAffordable(Peer peer) {
         long waitMillis = rateOf(peer).waitMillis(peer);
-        if (waitMillis > 0) {
-            timer.wakeBy(timer.nowMillis() + waitMillis);
+        long endMillis = host.clock().steadyMillis() + waitMillis;
+        if (waitMillis > 0 && endMillis < wakeMillis) {
+            timer.cancel();
+            wakeMillis = endMillis;
+            timer = host.clock().after(waitMillis, () -> {
+                wakeMillis = Long.MAX_VALUE;
+                serveParked();
+            });
         }
         return waitMillis == 0;
     }

@@ -1,11 +1,10 @@
-package granary.ordering.chain;
+package granary.protocol.follow.serve;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.message.ChainMessage.Headers;
-import granary.protocol.port.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -30,24 +29,6 @@ public interface FinalBlocks {
 
     /** Returns the lowest height, from this one up, whose block has a finalization of its own. */
     OptionalLong finalizedHeightFrom(long height);
-
-    /** The final blocks that have been written to disk. A task may read them. */
-    record OnDisk(Disk disk) implements FinalBlocks {
-        @Override
-        public @Nullable Block block(long height) {
-            return OrderingTable.FINAL_BLOCKS.get(disk, height, Block::read);
-        }
-
-        @Override
-        public @Nullable VoteCertificate finalization(long height) {
-            return OrderingTable.FINALIZATIONS.get(disk, height, VoteCertificate::read);
-        }
-
-        @Override
-        public OptionalLong finalizedHeightFrom(long height) {
-            return OrderingTable.FINALIZATIONS.firstNumberFrom(disk, height);
-        }
-    }
 
     /**
      * Returns as many blocks as fit in a segment, from this height up. The segment ends on a block with its own

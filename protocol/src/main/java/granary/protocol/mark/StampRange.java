@@ -1,6 +1,5 @@
-package granary.ordering.vote;
+package granary.protocol.mark;
 
-import granary.ordering.chain.OrderingTable;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
@@ -17,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param latest the stamp of the sync that wrote the record, which the mark may not have reached
  */
 public record StampRange(Stamp confirmed, Stamp latest) implements Encodable {
+    /** The table that holds this record, in every layer that has a mark. */
+    public static final int TABLE = 20;
+
+    private static final byte[] KEY = {TABLE};
+
     public static StampRange on(Disk disk) {
-        byte[] stored = disk.get(OrderingTable.STAMPS.key());
+        byte[] stored = disk.get(KEY);
         return stored == null
                 ? new StampRange(Stamp.FIRST, Stamp.FIRST)
                 : UnreadableDataException.decodeStored(stored, StampRange::read);
@@ -43,8 +47,8 @@ public record StampRange(Stamp confirmed, Stamp latest) implements Encodable {
                         && marked.count() <= latest.count());
     }
 
-    Writes putIn(Writes writes) {
-        return writes.put(OrderingTable.STAMPS.key(), encode());
+    public Writes putIn(Writes writes) {
+        return writes.put(KEY, encode());
     }
 
     @Override

@@ -1,4 +1,4 @@
-package granary.ordering.chain;
+package granary.protocol.follow.serve;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
@@ -18,7 +18,7 @@ public final class RecentBlocks implements FinalBlocks {
 
     private record Entry(Block block, Hash digest, @Nullable VoteCertificate finalization) {}
 
-    void add(List<Block> blocks, VoteCertificate finalization) {
+    public void add(List<Block> blocks, VoteCertificate finalization) {
         for (Block block : blocks.subList(Math.max(0, blocks.size() - KEPT), blocks.size())) {
             Hash digest = block.digest();
             byHeight.put(
@@ -26,6 +26,10 @@ public final class RecentBlocks implements FinalBlocks {
         }
         long height = blocks.getLast().height();
         byHeight.headMap(height - KEPT, true).clear();
+    }
+
+    public void clear() {
+        byHeight.clear();
     }
 
     /** Whether the cache has every block from this height to the head. */
