@@ -4,6 +4,8 @@ import granary.execution.archive.Archive;
 import granary.execution.attest.Attestor;
 import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
+import granary.execution.chain.EchoedChain;
+import granary.execution.chain.LogReader;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.LedgerHead;
@@ -11,8 +13,6 @@ import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
-import granary.protocol.chain.BlockHeader;
-import granary.protocol.chain.ChainSegment;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
@@ -37,7 +37,6 @@ import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
-import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -54,10 +53,12 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li><b>Loading</b> to <b>running</b>, once a ledger has been restored from the disk. Only a running node has a
  *       replica.
- *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot.
- *   <li><b>Running</b> to <b>halted</b>, when a quorum of executors signs another root, or when its checkpoint or
- *       an indexed block proves to have been given up in a joint recovery. It stays halted until it is restarted.
+ *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot, or has applied a block that lost in a fork.
+ *   <li>Either to <b>halted</b>, when a quorum of executors signs another root, or confirms another chain than the one
+ *       that it has finished. It stays halted until it is restarted.
  * </ul>
+ *
+ * <p>The block log and its echoes go on in all three.
  */
 public final class ExecutionNode implements NodeMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutionNode.class);
@@ -68,11 +69,11 @@ public final class ExecutionNode implements NodeMachine {
     private final OpeningAccounts opening;
     private final Archive archive;
     private final EntryIndex index;
+    private final EchoedChain chain;
     private final ChainFollower follower;
     private final ExecutionQueue supply;
     private final Attestor attestor;
-    private final TimeCheck timeCheck;
-    private final StartCheck startCheck;
+    private final LogReader reader;
     private final StateSyncClient stateSyncClient;
     private final HistoryRepair repair;
     private final OperatorRequestHandler operators;
@@ -98,16 +99,23 @@ public final class ExecutionNode implements NodeMachine {
         var events = new Events();
         archive = new Archive(identity, host, disk);
         index = new EntryIndex(host, disk, archive, tuning.indexing(), tuning.segmentBlocks());
-        follower = new ChainFollower(
-                verifier, host, ChainFollower.Pace.LIVE, BlockHeader.first(genesis), this::onFinalized);
+        chain = new EchoedChain(
+                identity,
+                host,
+                disk,
+                evidenceStore,
+                archive::checkpointBlock,
+                tuning.snapshots().lagBlocks(),
+                events);
+        follower = chain.follower();
         supply = new ExecutionQueue(verifier, host, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
-        timeCheck = new TimeCheck(genesis.execution(), host.clock());
-        startCheck = new StartCheck(genesis.ordering());
+        reader = chain.reader(supply, events::logGrew);
         repair = new HistoryRepair(
                 identity,
                 host,
                 evidenceStore,
+                chain,
                 archive,
                 index,
                 tuning.snapshots().stallMillis(),
@@ -117,49 +125,39 @@ public final class ExecutionNode implements NodeMachine {
         reports = new ExecutionReporter(genesis, host);
         voidBatches = new VoidBatchReporter(genesis, host.network());
         replicaContext = new Replica.Context(
-                identity,
-                host,
-                tuning,
-                reports,
-                archive,
-                index,
-                follower,
-                supply,
-                attestor,
-                timeCheck,
-                startCheck,
-                () -> halt("its index holds a block that the orderers' chain has replaced"));
+                identity, host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
         earlyWatches = new EarlyWatches(genesis);
     }
 
     @Override
     public void start() {
-        follower.hold();
-        follower.start();
+        chain.start();
         load();
-        host.clock().every(TICK_MILLIS, () -> withReplica(this::tick));
+        host.clock().every(TICK_MILLIS, () -> {
+            chain.tick();
+            withReplica(this::tick);
+        });
     }
 
     @Override
     public void receive(Peer sender, Message message) {
+        if (message instanceof ChainMessage about) {
+            chain.receive(sender, about);
+            return;
+        }
         switch (sender) {
             case ClientId client -> fromClient(client, message);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
             case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
-            case NodeId node
-            when message instanceof ChainMessage chain -> {
-                follower.receive(node, chain);
-                repair.receive(node, chain);
-                if (haltedBecause == null && chain instanceof ChainMessage.Tip tip) {
-                    startCheck.tipNamed(node, tip.header());
-                }
-            }
             case NodeId node -> host.monitor().blame(node, Fault.UNEXPECTED_MESSAGE);
         }
     }
 
     @Override
     public void connected(Peer peer) {
+        if (peer instanceof NodeId node) {
+            chain.connected(node);
+        }
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
             withReplica(current -> reports.onConnected(node, current.height()));
         }
@@ -167,6 +165,7 @@ public final class ExecutionNode implements NodeMachine {
 
     @Override
     public void disconnected(Peer peer) {
+        chain.server().disconnected(peer);
         if (peer instanceof ClientId client) {
             earlyWatches.disconnected(client);
             withReplica(current -> current.clients().disconnected(client));
@@ -178,16 +177,14 @@ public final class ExecutionNode implements NodeMachine {
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
+        return chain.status().amend(statusOfLedger());
+    }
+
+    private NodeStatus statusOfLedger() {
         if (replica == null) {
             return new NodeStatus(NodeStatus.State.CATCHING_UP, lastHeight, "loading its register and id window");
         }
         long height = replica.height();
-        if (replica.isHeldUpByTime()) {
-            return new NodeStatus(
-                    NodeStatus.State.CATCHING_UP,
-                    height,
-                    "its next block is dated in the future, so its clock or the orderers' is wrong");
-        }
         if (!replica.isAtTip()) {
             return new NodeStatus(
                     NodeStatus.State.CATCHING_UP,
@@ -215,9 +212,6 @@ public final class ExecutionNode implements NodeMachine {
 
     private String describeReplay(long height) {
         long tipHeight = follower.tip().height();
-        if (!startCheck.hasPassed() && follower.hasReachedTip()) {
-            return "waiting for the orderers' chain to reach its last block";
-        }
         return tipHeight > height
                 ? "running blocks up to height " + tipHeight
                 : "waiting to hear the tip from a quorum of orderers";
@@ -238,16 +232,8 @@ public final class ExecutionNode implements NodeMachine {
                 withReplica(current -> current.clients().refusals(client, request));
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
-            case OperatorMessage.RootsRequest request -> {
-                if (startCheck.hasPassed()) {
-                    operators.roots(client, request, replica == null ? lastHeight : replica.height());
-                }
-            }
-            case OperatorMessage.LastFinalRequest request ->
-                withReplica(_ -> follower.answer(request).ifPresent(seen -> {
-                    attestor.forgetAbove(seen.height());
-                    operators.lastFinal(client, seen);
-                }));
+            case OperatorMessage.RootsRequest request -> operators.roots(client, request);
+            case OperatorMessage.LastFinalRequest request -> chain.server().onLastFinalRequest(client, request);
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         }
@@ -255,11 +241,9 @@ public final class ExecutionNode implements NodeMachine {
 
     private void fromExecutor(NodeId peer, Message message) {
         switch (message) {
+            case ExecutionMessage.Echoed(var block) -> chain.onEchoed(peer, block);
             case ExecutionMessage.Attested(var attestation) -> {
-                if (attestation.statement().height() > follower.head().height()) {
-                    follower.expectBlockWithin(timing.delayMillis());
-                }
-                timeCheck.peerHasRun(peer, attestation.statement().height());
+                chain.onAttested(peer, attestation.statement());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
@@ -292,49 +276,36 @@ public final class ExecutionNode implements NodeMachine {
         }
     }
 
-    private void onFinalized(Verified<ChainSegment> segment) {
-        startCheck.pass();
-        supply.add(segment);
-        if (supply.isFull()) {
-            follower.hold();
-        }
-        withReplica(Replica::advance);
-    }
-
     private void tick(Replica current) {
         reports.tick(current.height());
         voidBatches.forgetEnded(follower.tip().timeMillis());
         attestor.tick();
-        // A snapshot would keep the blocks up to the checkpoint.
-        if (startCheck.hasPassed()) {
-            stateSyncClient.tick();
-        }
+        stateSyncClient.tick();
         withReplica(survivor -> survivor.tick(stateSyncClient.wantsReplayPaused()));
     }
 
     private void load() {
         archive.restore(opening, restored -> {
+            if (haltedBecause != null) {
+                return;
+            }
             LedgerHead head = restored.ledger().head();
             replica = new Replica(replicaContext, restored);
             earlyWatches.handTo(replica.clients());
-            follower.jumpTo(head.header());
-            follower.resume();
-            var finalization = restored.checkpoint().finalization();
-            Runnable attest =
-                    () -> attestor.attest(head, finalization, follower.tip().height());
-            if (head.height() == 0) {
-                startCheck.pass();
-            } else if (startCheck.hasPassed()) {
-                attest.run();
-            } else {
-                follower.ifStartWasGivenUp(
-                        () -> halt("its data ends on a block that the orderers' chain has replaced"));
-                startCheck.begin(head.header(), attest);
+            if (head.height() > 0) {
+                attestor.attest(
+                        head,
+                        restored.checkpoint().finalization(),
+                        follower.tip().height());
             }
+            chain.onSealed(head.header());
         });
     }
 
     private void halt(String reason) {
+        if (haltedBecause != null) {
+            return;
+        }
         haltedBecause = reason + "; stop this node, empty its data folder, and start it again";
         LOG.error("Halted: {}.", haltedBecause);
         stateSyncClient.stop();
@@ -348,8 +319,7 @@ public final class ExecutionNode implements NodeMachine {
             current.close();
         });
         replica = null;
-        follower.hold();
-        supply.clear();
+        reader.stop();
         attestor.reset();
     }
 
@@ -360,7 +330,37 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     /** Handles the events that the node's parts report, and answers their queries. */
-    private final class Events implements ExecutionQueue.Listener, Attestor.Listener, StateSyncClient.Listener {
+    private final class Events
+            implements ExecutionQueue.Listener,
+                    Attestor.Listener,
+                    StateSyncClient.Listener,
+                    EchoedChain.Listener,
+                    Replica.Listener {
+        @Override
+        public void logGrew() {
+            withReplica(Replica::advance);
+        }
+
+        @Override
+        public void logRestarted() {
+            withReplica(Replica::onLogRestarted);
+        }
+
+        @Override
+        public void unfinishedBlockLost() {
+            host.monitor().count("unfinished_blocks_dropped", 1);
+            stateSyncClient.stop();
+            restartAfter(archive::afterWritten);
+        }
+
+        @Override
+        public void contradicted() {
+            if (haltedBecause == null) {
+                host.monitor().count("alarm.outvoted", 1);
+                halt("the other executors have confirmed a chain that conflicts with the blocks in its data");
+            }
+        }
+
         @Override
         public void batchChecked() {
             withReplica(Replica::advance);

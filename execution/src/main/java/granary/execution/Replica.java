@@ -4,6 +4,8 @@ import granary.execution.archive.Archive;
 import granary.execution.archive.Checkpointer;
 import granary.execution.attest.Attestor;
 import granary.execution.catchup.StateSyncServer;
+import granary.execution.chain.EchoedChain;
+import granary.execution.chain.LogReader;
 import granary.execution.index.EntryIndex;
 import granary.execution.index.IndexServer;
 import granary.execution.ledger.BlockExecution;
@@ -14,24 +16,22 @@ import granary.execution.serve.ClientRequestHandler;
 import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.Attestation;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state machine: one ledger in memory, with its checkpointer and the servers that read it. It runs
- * blocks in order, on the machine's thread, a slice at a time. Adopting a snapshot ends one replica, and the next
+ * blocks in order, on the machine's thread, a slice at a time. It applies a block while the echoes travel, and finishes
+ * it only once it is confirmed, so nothing that it has attested, archived, indexed or served is ever given up. Adopting a snapshot ends one replica, and the next
  * starts from the disk.
  */
 final class Replica {
     /** Attesting never waits for the disk, but execution pauses once the disk is this far behind, to bound memory. */
     private static final int MAX_UNWRITTEN_BLOCKS = 128;
-
-    /** A block may take four seconds to reach a peer, and its attestation as long to come here. */
-    private static final long PEERS_WORD_MILLIS = 8000;
 
     /** The parts of the node that outlive a replica. */
     record Context(
@@ -41,12 +41,19 @@ final class Replica {
             ExecutionReporter reports,
             Archive archive,
             EntryIndex index,
-            ChainFollower follower,
+            EchoedChain chain,
             ExecutionQueue supply,
+            LogReader reader,
             Attestor attestor,
-            TimeCheck timeCheck,
-            StartCheck startCheck,
-            Runnable onIndexGivenUp) {}
+            Listener listener) {}
+
+    interface Listener {
+        /** The block that was being applied will never be confirmed, and the ledger cannot undo it. */
+        void unfinishedBlockLost();
+
+        /** A confirmed block does not continue the blocks that the ledger has finished. */
+        void contradicted();
+    }
 
     private record Running(ReadyBlock block, BlockExecution run) {}
 
@@ -59,7 +66,10 @@ final class Replica {
     private final StateSyncServer stateSyncServer;
     private final TipTracker tipTracker;
     private @Nullable Running running;
-    private @Nullable Long earlySinceMillis;
+
+    /** Whether the log has restarted since the running block was read from it. */
+    private boolean runningIsSuspect;
+
     private int unwrittenBlocks;
     private boolean yielding;
     private boolean paused;
@@ -74,7 +84,8 @@ final class Replica {
         clients = new ClientRequestHandler(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
         indexServer = new IndexServer(node.identity.genesis(), host, node.index, ledger);
         stateSyncServer = new StateSyncServer(node.identity.genesis(), host, node.archive, node.index, ledger);
-        tipTracker = new TipTracker(node.follower, node.tuning.tipLagBlocks());
+        tipTracker = new TipTracker(node.chain.follower(), node.tuning.tipLagBlocks());
+        node.reader.seek(height() + 1);
     }
 
     long height() {
@@ -83,11 +94,6 @@ final class Replica {
 
     boolean isAtTip() {
         return tipTracker.isAtTip();
-    }
-
-    /** Whether the next block has waited for its time to come for longer than the peers' attestations can take. */
-    boolean isHeldUpByTime() {
-        return earlySinceMillis != null && host.clock().steadyMillis() - earlySinceMillis > PEERS_WORD_MILLIS;
     }
 
     ClientRequestHandler clients() {
@@ -112,7 +118,8 @@ final class Replica {
     void tick(boolean pause) {
         paused = pause;
         updateTipTracker();
-        host.monitor().gauge("lag_blocks", Math.max(0, node.follower.tip().height() - height()));
+        host.monitor()
+                .gauge("lag_blocks", Math.max(0, node.chain.follower().tip().height() - height()));
         host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
         host.monitor().gauge("ids_in_window", ledger.window().size());
         host.monitor().gauge("register_records", ledger.register().size());
@@ -129,24 +136,42 @@ final class Replica {
         indexServer.setOpen(false);
     }
 
+    /** Reads again whatever has been queued. The running block stays until the log has a confirmed one at its height. */
+    void onLogRestarted() {
+        runningIsSuspect = running != null;
+        node.reader.seek(height() + (runningIsSuspect ? 2 : 1));
+    }
+
     /** Runs one slice, if there is anything to run, and then lets other events in before the next. */
     void advance() {
         if (closed || yielding) {
             return;
         }
+        node.reader.feed();
         Running current = running == null ? begin() : running;
+        running = current;
         if (current == null) {
             return;
         }
-        current.run.advance(node.tuning.sliceTransactions());
-        running = current.run.isDone() ? null : current;
-        yielding = true;
-        host.clock().after(0, () -> {
-            yielding = false;
-            advance();
-        });
-        if (running == null) {
+        if (!current.run.isDone()) {
+            current.run.advance(node.tuning.sliceTransactions());
+            yieldTurn();
+        }
+        if (current.run.isDone() && isConfirmed(current.block.header())) {
+            running = null;
+            runningIsSuspect = false;
+            yieldTurn();
             finish(current.block, ledger.finish(current.run));
+        }
+    }
+
+    private void yieldTurn() {
+        if (!yielding) {
+            yielding = true;
+            host.clock().after(0, () -> {
+                yielding = false;
+                advance();
+            });
         }
     }
 
@@ -154,32 +179,34 @@ final class Replica {
         if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue() || node.index.isBackedUp()) {
             return null;
         }
-        ReadyBlock block = pollIfDue();
-        if (!node.supply.isFull()) {
-            node.follower.resume();
-        }
-        if (block != null && node.index.holdsAnotherBlockThan(block.header())) {
-            node.onIndexGivenUp.run();
+        BlockHeader next = node.supply.nextHeader();
+        if (next != null && !next.follows(ledger.head().header())) {
+            if (node.chain.isConfirmed(next.height())) {
+                node.listener.contradicted();
+            }
             return null;
         }
+        ReadyBlock block = node.supply.poll();
         return block == null ? null : new Running(block, ledger.begin(block.header(), block.batches()));
     }
 
-    private @Nullable ReadyBlock pollIfDue() {
-        BlockHeader next = node.supply.nextHeader();
-        if (next == null || node.timeCheck.isDue(next)) {
-            earlySinceMillis = null;
-            return node.supply.poll();
+    private boolean isConfirmed(BlockHeader block) {
+        if (!node.chain.isConfirmed(block.height())) {
+            return false;
         }
-        if (earlySinceMillis == null) {
-            earlySinceMillis = host.clock().steadyMillis();
+        if (!runningIsSuspect) {
+            return true;
         }
-        return null;
+        Optional<Boolean> stands = node.chain.digest(block.height()).map(block.digest()::equals);
+        if (!stands.orElse(true)) {
+            node.listener.unfinishedBlockLost();
+        }
+        return stands.orElse(false);
     }
 
     private void finish(ReadyBlock source, ExecutedBlock block) {
         Signed<Attestation> attestation = node.attestor.attest(
-                block.head(), source.finalization(), node.follower.tip().height());
+                block.head(), source.finalization(), node.chain.follower().tip().height());
         unwrittenBlocks++;
         node.archive.append(block, attestation, () -> {
             unwrittenBlocks--;
@@ -200,9 +227,7 @@ final class Replica {
     }
 
     private void updateTipTracker() {
-        if (node.startCheck.hasPassed()) {
-            tipTracker.update(height());
-        }
+        tipTracker.update(height());
         clients.setOpen(tipTracker.isAtTip());
         indexServer.setOpen(tipTracker.isAtTip());
     }

@@ -31,7 +31,7 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
         return new NodeIdentity(holderOf(signer, genesis), signer, new Verifier(genesis, Ed25519.SCHEME));
     }
 
-    /** An orderer's vote mark is beside its key, and has a folder of its own, so that the key's may be read-only. */
+    /** An orderer's or executor's vote mark is beside its key, and has a folder of its own, so that the key's may be read-only. */
     public Path voteMarkFile(NodeId orderer) {
         return voteMarkIn(keyFile.resolveSibling(""), orderer);
     }
@@ -57,7 +57,10 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
                 && !Files.isWritable(nearest)) {
             throw new SetupException("the vote mark " + mark + " is missing, and this node may not write to " + nearest
                     + ". Put the true 'mark' folder back if it was only left behind, but never a copy. Otherwise make an"
-                    + " empty one that the node's user owns, and the orderer will take a fence");
+                    + " empty one that the node's user owns, and "
+                    + (orderer.layer() == Layer.ORDERING
+                            ? "the orderer will take a fence"
+                            : "the executor will begin a new mark"));
         }
     }
 
@@ -72,10 +75,10 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
         return file;
     }
 
-    /** Creates the data, and an orderer's vote mark, of a node that has never run. See {@link NodeHost#createData}. */
+    /** Creates the data, and any vote mark, of a node that has never run. See {@link NodeHost#createData}. */
     public void create(Genesis genesis, NodeId node) {
         NodeHost.createData(genesis, node, dataDir);
-        if (node.layer() == Layer.ORDERING) {
+        if (node.layer() != Layer.STORAGE) {
             try {
                 VoteMarkFile.create(voteMarkOutsideData(node), genesis.network(), node);
             } catch (DiskFailedException e) {

@@ -128,7 +128,7 @@ final class DatabaseInspection {
                         ? null
                         : Instant.ofEpochMilli(inventory.timeMillis()).toString());
         inventory.items().forEach(item -> facts.put(item.name(), item.value()));
-        if (layer == Layer.ORDERING) {
+        if (layer != Layer.STORAGE) {
             facts.put("vote_mark", voteMarkBeside(disk, owner));
         }
         readEvidence(new EvidenceStore(disk));

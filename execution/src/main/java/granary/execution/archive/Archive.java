@@ -4,6 +4,7 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.ledger.register.LeafPatches;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.ClientId;
@@ -49,9 +50,8 @@ public final class Archive {
     private final PinnedUndos pinnedUndos;
     private ArchiveGaps gaps;
     private long checkpointHeight;
-    private long ranHeight;
 
-    /** An executor has promised nothing that its disk must remember, so an empty one is simply a ledger at height 0. */
+    /** The archive holds nothing that cannot be computed again, so an empty one is simply a ledger at height 0. */
     public Archive(NodeIdentity identity, Host host, Disk disk) {
         this.disk = disk;
         this.host = host;
@@ -87,23 +87,36 @@ public final class Archive {
         return gaps.highest();
     }
 
+    /** Reads the block of the latest checkpoint from the disk. Without a checkpoint it is block 0. */
+    public BlockHeader checkpointBlock() {
+        byte[] stored = disk.get(ArchiveTable.CHECKPOINT.key());
+        return stored == null
+                ? BlockHeader.first(genesis)
+                : UnreadableDataException.decodeStored(stored, Checkpoint::read)
+                        .head()
+                        .header();
+    }
+
     /** Builds the ledger of the latest checkpoint, in the background. */
     public void restore(OpeningAccounts opening, Consumer<Restored> done) {
         var restorer =
                 new LedgerRestorer(disk, blocks, genesis, opening, host.random().nextLong());
         restorer.restore(host.workers(), restored -> {
             checkpointHeight = restored.ledger().head().height();
-            ranHeight = checkpointHeight;
             done.accept(restored);
         });
     }
 
     public void append(ExecutedBlock block, Signed<Attestation> attestation, Runnable written) {
-        ranHeight = block.height();
         var writes = new Writes().put(ArchiveTable.ATTESTATION.key(block.height()), attestation.encode());
         StoredBlocks.putRecord(writes, block.record(), block.completed());
         StoredBlocks.putResults(writes, block.results());
         disk.write(writes, written);
+    }
+
+    /** Calls back once reads will find everything that has been written so far. */
+    public void afterWritten(Runnable written) {
+        disk.write(new Writes(), written);
     }
 
     /** Runs a task in the background, once it is sure to find everything that has been appended. */
@@ -160,15 +173,13 @@ public final class Archive {
 
     /**
      * Makes a snapshot the checkpoint, in one write. Its pages and its id window must be stored already. Blocks that ran
-     * during the download, up to the latest checkpoint, stay held. Attestations of blocks that have not run since
-     * this start are deleted, since a recovery may have given those blocks up.
+     * during the download, up to the latest checkpoint, stay held.
      */
     public void adoptSnapshot(SealedHead snapshot, int pages, ArchiveGap left, Runnable durable) {
         var checkpoint = new Checkpoint(
                 snapshot.head(), snapshot.seal().finalization(), CheckpointDeltas.whole(snapshot.height(), pages));
         gaps = gaps.with(new ArchiveGap(checkpointHeight, left.heldFrom()));
         var writes = deleteGenerations(0, snapshot.height())
-                .deleteRange(ArchiveTable.ATTESTATION.key(ranHeight + 1), ArchiveTable.ATTESTATION.key(Long.MAX_VALUE))
                 .put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode())
                 .put(ArchiveTable.GAP.key(), gaps.encode());
         disk.sync(writes, durable);

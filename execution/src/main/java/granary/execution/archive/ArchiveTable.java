@@ -4,8 +4,8 @@ import granary.protocol.port.Writes;
 import java.nio.ByteBuffer;
 
 /**
- * The archive's tables on disk, each identified by the first byte of its keys. Bytes from 32 to 253 belong to the
- * index. Heights and counts are never negative, so keys sort as those numbers do.
+ * The archive's tables on disk, each identified by the first byte of its keys. Bytes from 20 to 31 belong to the block
+ * log, and those from 32 to 253 to the index. Heights and counts are never negative, so keys sort as those numbers do.
  */
 enum ArchiveTable {
     CHECKPOINT(1),

@@ -14,7 +14,6 @@ import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -62,17 +61,6 @@ public final class StoredBlocks {
 
     public BlockRecord record(long height) {
         return UnreadableDataException.decodeStored(require(ArchiveTable.RECORD.key(height)), BlockRecord::read);
-    }
-
-    public Optional<BlockRecord> findRecord(long height) {
-        return Optional.ofNullable(disk.get(ArchiveTable.RECORD.key(height)))
-                .map(stored -> UnreadableDataException.decodeStored(stored, BlockRecord::read));
-    }
-
-    /** Returns the record of the highest block that has been run or fetched, which may lie above the checkpoint. */
-    public Optional<BlockRecord> lastRecord() {
-        return Optional.ofNullable(disk.last(ArchiveTable.RECORD.key(), ArchiveTable.RECORD.key(Long.MAX_VALUE)))
-                .map(entry -> entry.decode(BlockRecord::read));
     }
 
     public List<BlockRecord> records(long first, long last) {

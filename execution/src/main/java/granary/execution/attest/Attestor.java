@@ -128,14 +128,6 @@ public final class Attestor {
         sealedHeight = 0;
     }
 
-    /**
-     * Forgets the peers' attestations above the last block that this node has seen final. A joint recovery may give those
-     * heights to other blocks, and an executor that has lost its disk would then be accused of having signed both.
-     */
-    public void forgetAbove(long finalHeight) {
-        tallies.tailMap(Math.max(finalHeight, height), false).clear();
-    }
-
     public void compareRoots(long atHeight) {
         AttestationTally tally = tallies.get(atHeight);
         if (tally == null || tally.own == null || tally.attesters() < quorum) {

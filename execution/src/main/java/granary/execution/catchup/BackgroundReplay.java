@@ -3,27 +3,24 @@ package granary.execution.catchup;
 import granary.execution.archive.Archive;
 import granary.execution.archive.IdIndex;
 import granary.execution.archive.StoredBlocks;
+import granary.execution.chain.EchoedChain;
+import granary.execution.chain.LogReader;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.PackedResults;
 import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
-import granary.protocol.chain.BlockHeader;
-import granary.protocol.chain.ChainSegment;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
-import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
-import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Recomputes the results and entries that no peer serves, by replaying history from genesis on a second ledger. It has its own
- * chain follower and execution queue, and works only on the background threads, so the executor goes on signing current
+ * reader of the block log and execution queue, and works only on the background threads, so the executor goes on signing current
  * blocks.
  *
  * <p>It signs nothing and reports nothing to other layers. Each block must give the record that the archive has for it, or
@@ -54,7 +51,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
-    private final ChainFollower follower;
+    private final LogReader reader;
     private final ExecutionQueue supply;
 
     /** The results of consecutive blocks of a gap, which are stored but not yet in the id index. */
@@ -71,6 +68,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
             Verifier verifier,
             Host host,
             EvidenceStore evidenceStore,
+            EchoedChain chain,
             Archive archive,
             EntryIndex index,
             Supplier<Ledger> genesisLedger) {
@@ -84,13 +82,8 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
                 new OnlyBlames(host.monitor()),
                 host.random());
         supply = new ExecutionQueue(verifier, background, evidenceStore, this);
-        follower = new ChainFollower(
-                verifier,
-                background,
-                ChainFollower.Pace.RELAXED,
-                BlockHeader.first(verifier.genesis()),
-                this::onFinalized);
-        follower.hold();
+        reader = chain.confirmedReader(background.workers(), supply, this::advance);
+        reader.seek(1);
         host.workers().runInBackground(genesisLedger, this::goOnWith);
     }
 
@@ -104,10 +97,6 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         advance();
     }
 
-    void receive(NodeId orderer, ChainMessage message) {
-        follower.receive(orderer, message);
-    }
-
     void receive(NodeId holder, StorageMessage.Pieces pieces) {
         supply.receive(holder, pieces);
     }
@@ -115,8 +104,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     void close() {
         closed = true;
         ledger = null;
-        follower.hold();
-        supply.clear();
+        reader.stop();
     }
 
     @Override
@@ -127,14 +115,6 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     /** Nothing is reported, because storage heard of the void batch when its block was new. */
     @Override
     public void foundVoidBatch(Evidence.VoidBatch evidence) {}
-
-    private void onFinalized(Verified<ChainSegment> segment) {
-        supply.add(segment);
-        if (supply.isFull()) {
-            follower.hold();
-        }
-        advance();
-    }
 
     private void goOnWith(Ledger idle) {
         if (!closed) {
@@ -153,10 +133,8 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
             restWith(idle);
             return;
         }
+        reader.feed();
         ReadyBlock block = supply.poll();
-        if (!supply.isFull()) {
-            follower.resume();
-        }
         if (block != null) {
             ledger = null;
             long next = block.header().height();

@@ -1,11 +1,11 @@
 package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
+import granary.execution.chain.EchoedChain;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.ChainMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -41,6 +41,7 @@ public final class HistoryRepair {
     private final NodeIdentity identity;
     private final Host host;
     private final EvidenceStore evidenceStore;
+    private final EchoedChain chain;
     private final Archive archive;
     private final EntryIndex index;
     private final long stallMillis;
@@ -54,6 +55,7 @@ public final class HistoryRepair {
             NodeIdentity identity,
             Host host,
             EvidenceStore evidenceStore,
+            EchoedChain chain,
             Archive archive,
             EntryIndex index,
             long stallMillis,
@@ -61,17 +63,12 @@ public final class HistoryRepair {
         this.identity = identity;
         this.host = host;
         this.evidenceStore = evidenceStore;
+        this.chain = chain;
         this.archive = archive;
         this.index = index;
         this.stallMillis = stallMillis;
         this.genesisLedger = genesisLedger;
         tickMillis = host.clock().steadyMillis();
-    }
-
-    public void receive(NodeId orderer, ChainMessage message) {
-        if (replay != null) {
-            replay.receive(orderer, message);
-        }
     }
 
     public void receive(NodeId holder, StorageMessage.Pieces pieces) {
@@ -118,7 +115,13 @@ public final class HistoryRepair {
             host.monitor().count(archive.gap().isClosed() ? "index.replays" : "replays_from_genesis", 1);
             long layoutSeed = host.random().nextLong();
             replay = new BackgroundReplay(
-                    identity.verifier(), host, evidenceStore, archive, index, () -> genesisLedger.apply(layoutSeed));
+                    identity.verifier(),
+                    host,
+                    evidenceStore,
+                    chain,
+                    archive,
+                    index,
+                    () -> genesisLedger.apply(layoutSeed));
         }
     }
 

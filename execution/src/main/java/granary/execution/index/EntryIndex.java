@@ -13,7 +13,6 @@ import granary.execution.index.store.StoredSlice;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.history.SealedHead;
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.message.ChunkQuery;
@@ -78,15 +77,6 @@ public final class EntryIndex {
     /** The blocks whose entries are all here. */
     public HeightRanges held() {
         return held;
-    }
-
-    /** Whether another block was indexed at this final block's height, which only a joint recovery can bring about. */
-    public boolean holdsAnotherBlockThan(BlockHeader header) {
-        return held.has(header.height())
-                && archive.blocks()
-                        .findRecord(header.height())
-                        .filter(stored -> !stored.block().equals(header.digest()))
-                        .isPresent();
     }
 
     public boolean isBackedUp() {

@@ -1,6 +1,8 @@
 package granary.execution.index;
 
 import granary.execution.archive.ArchiveInventory;
+import granary.execution.chain.LogState;
+import granary.execution.chain.LogTable;
 import granary.execution.index.store.IndexTable;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskInventory;
@@ -9,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Locale;
 import java.util.TreeMap;
 
-/** Summarizes what a stopped executor's disk holds, in its archive and its index, for an operator to inspect. */
+/** Summarizes what a stopped executor's disk holds, in its archive, its index and its block log, for an operator to inspect. */
 public final class ExecutionInventory {
     private ExecutionInventory() {}
 
@@ -19,7 +21,14 @@ public final class ExecutionInventory {
         var items = new ArrayList<>(archive.items());
         items.add(new Item("index_height", held.top()));
         items.add(new Item("index_blocks_missing", held.missing()));
+        LogState.storedOn(disk).ifPresent(log -> {
+            items.add(new Item("log_height", log.tip().height()));
+            items.add(new Item("log_blocks_missing", log.gap().blocks()));
+        });
         var tables = new TreeMap<>(archive.tables());
+        for (LogTable table : LogTable.values()) {
+            tables.put((int) table.key()[0], "log_" + table.name().toLowerCase(Locale.ROOT));
+        }
         for (IndexTable table : IndexTable.values()) {
             tables.put((int) table.key()[0], "entries_" + table.name().toLowerCase(Locale.ROOT));
         }

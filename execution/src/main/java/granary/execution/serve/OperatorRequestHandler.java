@@ -7,7 +7,6 @@ import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.message.OperatorMessage;
-import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.Host;
 
 /** Serves this node's attestations and stored evidence to operators, even when the node has halted. */
@@ -27,27 +26,13 @@ public final class OperatorRequestHandler {
         pagesOut = new MemoryQuota(genesis.members().size(), PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
     }
 
-    /** Before this start the node may have run higher blocks than its follower has seen since. */
-    public void lastFinal(ClientId client, LastFinal followed) {
-        LastFinal seen = archive.blocks()
-                .lastRecord()
-                .filter(ran -> ran.height() > followed.height())
-                .map(ran -> new LastFinal(followed.request(), ran.height(), ran.block(), followed.complete()))
-                .orElse(followed);
-        host.network().send(client, seen);
-    }
-
-    /** Attestations above the node's height are from before this start, and may be of blocks that a recovery gave up. */
-    public void roots(ClientId client, OperatorMessage.RootsRequest request, long height) {
+    public void roots(ClientId client, OperatorMessage.RootsRequest request) {
         if (host.network().hasRoom(client) && pagesOut.admits(client.member(), 1)) {
             pagesOut.charge(client.member(), 1);
             archive.queryFor(
                     client, reader -> reader.blocks().attestations(request.fromHeight(), ROOTS_PER_PAGE), page -> {
                         pagesOut.charge(client.member(), -1);
-                        var reached = page.stream()
-                                .filter(signed -> signed.statement().height() <= height)
-                                .toList();
-                        host.network().send(client, new OperatorMessage.Roots(request.request(), reached));
+                        host.network().send(client, new OperatorMessage.Roots(request.request(), page));
                     });
         }
     }

@@ -7,7 +7,6 @@ import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
@@ -17,7 +16,6 @@ import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
-import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -78,12 +76,9 @@ public final class ExecutionQueue {
         batches = new BatchFetcher(verifier, host, evidenceStore, listener);
     }
 
-    public void add(Verified<ChainSegment> verified) {
-        ChainSegment segment = verified.value();
-        for (Block block : segment.blocks()) {
-            VoteCertificate own = segment.finalization().finalizes(block.digest()) ? segment.finalization() : null;
-            waiting.add(new Waiting(block, own, host.clock().steadyMillis()));
-        }
+    /** The finalization is that of this very block, if there is one. */
+    public void add(Block block, @Nullable VoteCertificate finalization) {
+        waiting.add(new Waiting(block, finalization, host.clock().steadyMillis()));
         startMore();
     }
 

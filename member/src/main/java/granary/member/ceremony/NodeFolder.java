@@ -76,7 +76,7 @@ public final class NodeFolder {
             var files = new NodeFiles(
                     dir.resolve(FILES.genesisFile()), dir.resolve(FILES.keyFile()), dir.resolve(FILES.dataDir()));
             Files.createDirectory(files.dataDir());
-            if (node.layer() == Layer.ORDERING) {
+            if (node.layer() != Layer.STORAGE) {
                 // Under its systemd unit, a node cannot make this folder itself.
                 Files.createDirectory(files.voteMarkFile(node).resolveSibling(""));
             }

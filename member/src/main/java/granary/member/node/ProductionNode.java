@@ -100,7 +100,10 @@ public final class ProductionNode {
                 HeapRequirement needed = HeapRequirement.of(identity.genesis(), accounts);
                 requireHeap(needed, heapBytes);
                 var tuning = ExecutionTuning.STANDARD.with(config.indexing());
-                yield (host, disk) -> new ExecutionNode(identity, host, disk, accounts, tuning);
+                VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
+                config.files().requireFolderForVoteMark(identity.self());
+                yield (host, disk) ->
+                        new ExecutionNode(identity, host, mark.beside(disk, host.workers()), accounts, tuning);
             }
         };
     }

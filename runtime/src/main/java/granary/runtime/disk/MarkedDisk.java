@@ -6,7 +6,7 @@ import granary.protocol.port.Writes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An orderer's disk, together with the vote mark that lies outside it. */
+/** A node's disk, together with the vote mark that lies outside it. */
 record MarkedDisk(Disk data, VoteMark voteMark) implements Disk {
     @Override
     public byte @Nullable [] get(byte[] key) {

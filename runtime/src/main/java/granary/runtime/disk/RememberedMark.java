@@ -6,6 +6,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.monitor.ThrottledLog;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * The serial number that an orderer's vote mark last had on the running machine, at any path and under any user. It is
+ * The serial number that a node's vote mark last had on the running machine, at any path and under any user. It is
  * kept in a folder in memory, so it outlasts the process, and no restored copy of the node's folder takes it back. A
  * machine that has restarted, or cannot write there, remembers nothing.
  *
@@ -54,7 +55,8 @@ final class RememberedMark {
     RememberedMark(Hash network, NodeId orderer, byte @Nullable [] keySeed, Path mark) {
         this.network = network;
         this.mark = mark;
-        prefix = PREFIX + network + "-" + orderer.index() + "-";
+        // Orderers had marks first, and their notes must outlast an upgrade.
+        prefix = PREFIX + network + (orderer.layer() == Layer.ORDERING ? "-" : "-e") + orderer.index() + "-";
         secret = keySeed == null
                 ? null
                 : hash(new LayoutWriter().text(prefix).text(HexFormat.of().formatHex(keySeed)));

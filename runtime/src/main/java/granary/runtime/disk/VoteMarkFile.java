@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An orderer's {@link VoteMark}, as a file of one stamp, a serial number and their checksum. It is overwritten in place,
+ * An orderer's or executor's {@link VoteMark}, as a file of one stamp, a serial number and their checksum. It is overwritten in place,
  * which takes one sync and no new room. Like PostgreSQL's control file, it relies on a disk to write one sector whole or
  * not at all. A disk that tears it all the same leaves a damaged mark, which is safe.
  *
@@ -92,8 +92,8 @@ public final class VoteMarkFile {
         Content found = readUnlessOld();
         if (found == null) {
             LOG.warn(
-                    "the vote mark {} is missing, damaged or old, so this orderer cannot tell that its data is current, and will"
-                            + " take a fence. If the mark is merely not mounted, stop the node",
+                    "the vote mark {} is missing, damaged or old, so this node cannot tell that its data is current. An orderer"
+                            + " takes a fence, and an executor has its peers confirm its block log. If the mark is merely not mounted, stop the node",
                     path);
         } else {
             // An incarnation that crashed may have written it and not synced it.

@@ -10,6 +10,8 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.Ancestors;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Tip;
@@ -81,6 +83,12 @@ public class ScriptedChain {
             waiting.put(new Request(orderer, follower), request.fromHeight());
             answerWaiting();
         });
+        orderer.on(AncestorsRequest.class, (follower, request) -> {
+            long from = Math.max(request.fromHeight(), request.throughHeight() - segmentBlocks + 1);
+            if (request.throughHeight() <= blocks.size()) {
+                orderer.send(follower, new Ancestors(segment(from, request.throughHeight())));
+            }
+        });
         orderers.add(orderer);
     }
 
@@ -90,12 +98,15 @@ public class ScriptedChain {
             if (from >= blocks.size()) {
                 return false;
             }
-            List<Block> some = blocks.subList(from, Math.min(blocks.size(), from + segmentBlocks));
-            var segment = new ChainSegment(
-                    some, List.of(), finalizationOf(some.getLast().header()));
+            ChainSegment segment = segment(from + 1, Math.min(blocks.size(), from + segmentBlocks));
             request.getKey().orderer().send(request.getKey().follower(), new Blocks(segment));
             return true;
         });
+    }
+
+    private ChainSegment segment(long fromHeight, long throughHeight) {
+        List<Block> some = blocks.subList(Math.toIntExact(fromHeight - 1), Math.toIntExact(throughHeight));
+        return new ChainSegment(some, List.of(), finalizationOf(some.getLast().header()));
     }
 
     private Tip tipFrom(NodeId orderer, TipRequest request) {

@@ -1,0 +1,349 @@
+package granary.execution.chain;
+
+import granary.execution.chain.LogState.Standing;
+import granary.execution.supply.ExecutionQueue;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.ChainSegment;
+import granary.protocol.crypto.Hash;
+import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.follow.ChainFollower;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ExecutionMessage.Echoed;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Workers;
+import granary.protocol.state.Attestation;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verified;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the chain into the block log, echoes it, and decides which blocks are confirmed. It does not depend on the
+ * ledger, so it goes on while that loads, lags, takes a snapshot or has halted.
+ */
+public final class EchoedChain {
+    private static final long NEVER = EchoTally.NEVER;
+
+    public interface Listener {
+        /** The log holds further blocks, or further ones are confirmed. */
+        void logGrew();
+
+        /** Blocks that had been read from the log, and were not confirmed, may have left it. */
+        void logRestarted();
+
+        /** Two confirmed blocks conflict, so more than f executors have lied or lost their logs. */
+        void contradicted();
+    }
+
+    private final Host host;
+    private final Committee executors;
+    private final List<NodeId> peers;
+    private final long delayMillis;
+    private final int farBlocks;
+    private final Listener listener;
+    private final BlockLog log;
+    private final ChainFollower follower;
+    private final EchoTally tally;
+    private final TimeCheck timeCheck;
+    private final PeerRelay relay;
+    private final LogBackfill backfill;
+    private final ForkDetector forks;
+    private final LogServer server;
+    private final LogStatus status;
+
+    /** The highest block that is known to be confirmed, until the log has been compared with it. */
+    private @Nullable BlockHeader confirmedElsewhere;
+
+    /** Whether a final block has been seen that continues another branch than the log's. */
+    private boolean outgrown;
+
+    /** The log's top when it first held every block that can have been final before this start. */
+    private long startHeight = NEVER;
+
+    private @Nullable BlockHeader echoed;
+
+    /**
+     * Opens the log on that disk.
+     *
+     * @param checkpoint gives the block of the ledger's checkpoint, at which a missing log begins
+     * @param farBlocks a log that is further behind than this restarts from the tip, and fills in the rest afterwards
+     */
+    public EchoedChain(
+            NodeIdentity identity,
+            Host host,
+            Disk disk,
+            EvidenceStore evidenceStore,
+            Supplier<BlockHeader> checkpoint,
+            int farBlocks,
+            Listener listener) {
+        this.host = host;
+        this.farBlocks = farBlocks;
+        this.listener = listener;
+        Genesis genesis = identity.genesis();
+        executors = genesis.execution();
+        peers = executors.nodesExcept(identity.self());
+        delayMillis = genesis.timing().delayMillis();
+        log = new BlockLog(genesis, host, disk, checkpoint, this::onSynced);
+        follower = new ChainFollower(identity.verifier(), host, ChainFollower.Pace.LIVE, log.top(), this::onFinalized);
+        follower.ifForked(this::onRival);
+        tally = new EchoTally(peers);
+        timeCheck = new TimeCheck(host.clock());
+        relay = new PeerRelay(peers, executors.faults(), tally, follower);
+        backfill = new LogBackfill(identity, host, disk, log);
+        forks = new ForkDetector(identity.verifier(), host, evidenceStore, log);
+        server = new LogServer(host, disk, log);
+        status = new LogStatus(host, executors.liveQuorum(), log, tally, timeCheck, forks);
+    }
+
+    public void start() {
+        follower.start();
+        log.sync();
+    }
+
+    /** Knows what the orderers call the tip, which need not be confirmed. */
+    public ChainFollower follower() {
+        return follower;
+    }
+
+    public LogServer server() {
+        return server;
+    }
+
+    public LogStatus status() {
+        return status;
+    }
+
+    /** Returns a reader that runs ahead of the echoes. Its caller must wait for {@link #isConfirmed} before it acts. */
+    public LogReader reader(ExecutionQueue queue, Runnable fed) {
+        return new LogReader(log, host.workers(), queue, _ -> true, fed);
+    }
+
+    public LogReader confirmedReader(Workers workers, ExecutionQueue queue, Runnable fed) {
+        return new LogReader(log, workers, queue, log::isConfirmed, fed);
+    }
+
+    /** Whether the log's block of that height is confirmed. */
+    public boolean isConfirmed(long height) {
+        return log.isConfirmed(height);
+    }
+
+    /** Returns the digest of the log's block of that height, if it is at hand. This may read the disk. */
+    public Optional<Hash> digest(long height) {
+        return Optional.ofNullable(log.digest(height));
+    }
+
+    /** Takes note of a block that the ledger has finished, or has taken from a snapshot. */
+    public void onSealed(BlockHeader block) {
+        noteConfirmed(block);
+        step();
+    }
+
+    public void onEchoed(NodeId peer, BlockHeader block) {
+        if (block.height() < 0 || !peers.contains(peer)) {
+            return;
+        }
+        int alike = tally.addEcho(peer, block);
+        tally.match(peer, log::recentDigest);
+        tally.conflictOfLatest(peer, log::recentDigest).ifPresent(height -> forks.onConflictingEcho(peer, height));
+        if (alike >= executors.liveQuorum()) {
+            noteConfirmed(block);
+        } else if (alike >= executors.quorum()) {
+            skipAheadIfLost(block);
+        }
+        if (block.height() > log.top().height()) {
+            follower.expectBlockWithin(delayMillis);
+        }
+        step();
+    }
+
+    /** An honest executor attests only a confirmed block. */
+    public void onAttested(NodeId peer, Attestation attestation) {
+        long height = attestation.height();
+        if (height > log.confirmedHeight()
+                && peers.contains(peer)
+                && tally.addAttestation(peer, attestation.block()) >= executors.quorum()) {
+            if (attestation.block().equals(log.recentDigest(height))) {
+                log.confirm(height);
+            } else {
+                tally.echoedHeader(attestation.block()).ifPresent(this::noteConfirmed);
+            }
+            step();
+        }
+    }
+
+    public void receive(Peer sender, ChainMessage message) {
+        if (server.answers(sender, message)) {
+            return;
+        }
+        if (!(sender instanceof NodeId node) || node.layer() == Layer.STORAGE) {
+            host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+        } else if (message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
+            backfill.receive(node, segment);
+            forks.receive(node, segment);
+        } else {
+            follower.receive(node, message);
+        }
+    }
+
+    public void connected(NodeId node) {
+        if (echoed != null && node.layer() == Layer.EXECUTION) {
+            host.network().send(node, new Echoed(echoed));
+        }
+    }
+
+    public void tick() {
+        if (echoed != null) {
+            host.network().sendToAll(peers, new Echoed(echoed));
+        }
+        forks.tick();
+        for (NodeId peer : peers) {
+            tally.conflictOfLatest(peer, log::digest).ifPresent(height -> forks.onConflictingEcho(peer, height));
+        }
+        if (timeCheck.isDue(follower.tip())) {
+            skipAheadIfLost(follower.tip());
+        }
+        relay.tick();
+        server.serveParked();
+        step();
+        status.tick();
+    }
+
+    private void onFinalized(Verified<ChainSegment> segment) {
+        log.append(segment);
+        // Ordering can start again only from a block with a finalization of its own, so no other is echoed.
+        if (segment.value().bridge().isEmpty()) {
+            timeCheck.add(log.top());
+        }
+        outgrown = false;
+        peers.forEach(peer -> tally.match(peer, log::recentDigest));
+        step();
+        if (log.isBackedUp()) {
+            follower.hold();
+        }
+    }
+
+    private void onRival(ChainSegment rival) {
+        forks.compare(rival);
+        outgrown = true;
+        if (log.top().height() > Math.max(log.head().height(), log.confirmedHeight())) {
+            log.dropAboveTip();
+            afterRestart();
+        }
+        step();
+    }
+
+    private void onSynced() {
+        BlockHeader tip = log.synced().map(LogState::tip).orElse(null);
+        if (tip != null && !tip.equals(echoed)) {
+            echoed = tip;
+            host.network().sendToAll(peers, new Echoed(tip));
+        }
+        if (!log.isBackedUp()) {
+            follower.resume();
+        }
+        backfill.onSynced();
+        server.serveParked();
+        step();
+    }
+
+    /** Applies every rule whose conditions may have changed. */
+    private void step() {
+        joinConfirmedBlock();
+        // After a restart, the last echo is of a block that may have left the log.
+        long ownHeight =
+                echoed != null && echoed.digest().equals(log.recentDigest(echoed.height())) ? echoed.height() : NEVER;
+        long echoedHeight = tally.heightEchoedBy(executors.liveQuorum(), ownHeight);
+        log.confirm(echoedHeight);
+        timeCheck
+                .takeDue(Math.max(log.confirmedHeight(), tally.heightEchoedBy(executors.quorum(), NEVER)))
+                .ifPresent(log::standBy);
+        endLossIfCovered(echoedHeight);
+        log.sync();
+        relay.askNearPeers();
+        if (log.gap().isSevered() && log.confirmedHeight() >= log.gap().fromHeight()) {
+            listener.contradicted();
+        } else {
+            listener.logGrew();
+        }
+    }
+
+    private void noteConfirmed(BlockHeader block) {
+        if (confirmedElsewhere == null || block.height() > confirmedElsewhere.height()) {
+            confirmedElsewhere = block;
+        }
+    }
+
+    /** Leaving for a confirmed block breaks no promise, since no block that conflicts with it can be confirmed. */
+    private void joinConfirmedBlock() {
+        BlockHeader block = confirmedElsewhere;
+        if (block == null) {
+            return;
+        }
+        Hash own = log.digest(block.height());
+        if (own == null
+                && !isFarAhead(block)
+                && !(outgrown && block.height() > log.top().height())) {
+            return;
+        }
+        confirmedElsewhere = null;
+        if (block.digest().equals(own)) {
+            log.confirm(block.height());
+        } else if (block.height() <= log.confirmedHeight()) {
+            listener.contradicted();
+        } else {
+            restartFrom(block);
+            log.confirm(block.height());
+        }
+    }
+
+    /** A node that has lost its log counts as faulty anyway. It waits for no seal, since all may have lost theirs. */
+    private void skipAheadIfLost(BlockHeader finalized) {
+        if (log.standing() == Standing.LOST && isFarAhead(finalized)) {
+            restartFrom(finalized);
+        }
+    }
+
+    private boolean isFarAhead(BlockHeader block) {
+        return block.height() - log.top().height() > farBlocks;
+    }
+
+    private void restartFrom(BlockHeader block) {
+        forks.beforeRestart();
+        log.restartFrom(block);
+        afterRestart();
+    }
+
+    private void afterRestart() {
+        outgrown = false;
+        timeCheck.clear();
+        tally.forgetMatches();
+        peers.forEach(peer -> tally.match(peer, log::recentDigest));
+        follower.jumpTo(log.top());
+        listener.logRestarted();
+    }
+
+    /**
+     * The n − f executors that have echoed since this start include an honest one that echoed whatever was confirmed before.
+     * So the log then holds all that the forgotten echoes helped to confirm, whatever the orderers have shown it.
+     */
+    private void endLossIfCovered(long echoedHeight) {
+        if (log.standing() == Standing.INTACT) {
+            return;
+        }
+        if (startHeight == NEVER && follower.hasReachedTip() && follower.hasCoveredStart()) {
+            startHeight = log.top().height();
+        }
+        if (startHeight != NEVER && echoedHeight >= startHeight && log.gap().isClosed()) {
+            log.markIntact();
+        }
+    }
+}

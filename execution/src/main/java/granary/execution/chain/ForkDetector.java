@@ -1,0 +1,154 @@
+package granary.execution.chain;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Branch;
+import granary.protocol.chain.ChainSegment;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises the alarm, and keeps evidence, when a final block conflicts with the log. Such a block may come from an orderer,
+ * from a peer whose echo differs, or from the branch that the log itself has left. Safety does not depend on this class.
+ */
+final class ForkDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(ForkDetector.class);
+
+    private final Verifier verifier;
+    private final Host host;
+    private final EvidenceStore evidenceStore;
+    private final BlockLog log;
+
+    /** The height that each peer was asked about, until it answers. */
+    private final Map<NodeId, Long> asked = new HashMap<>();
+
+    private final Set<NodeId> askedThisTick = new HashSet<>();
+
+    /** The tip from before the log's last restart, until the log has its own block of that height. */
+    private @Nullable ChainSegment left;
+
+    private long forkHeight;
+    private boolean hasEvidence;
+
+    ForkDetector(Verifier verifier, Host host, EvidenceStore evidenceStore, BlockLog log) {
+        this.verifier = verifier;
+        this.host = host;
+        this.evidenceStore = evidenceStore;
+        this.log = log;
+    }
+
+    /** The greatest height at which two final blocks have been seen since this start, or zero. */
+    long forkHeight() {
+        return forkHeight;
+    }
+
+    /** An echo proves nothing, so the peer is asked for the block and its finalization. */
+    void onConflictingEcho(NodeId peer, long height) {
+        if (isNews(height) && askedThisTick.add(peer)) {
+            asked.put(peer, height);
+            host.network().send(peer, new AncestorsRequest(height, height));
+        }
+    }
+
+    void receive(NodeId peer, ChainSegment segment) {
+        if (segment.blocks().size() == 1 && asked.remove(peer, segment.last().height()) && !segment.isDetached()) {
+            host.workers().run(() -> verifier.ordering().segment(segment), verdict -> {
+                switch (verdict) {
+                    case Verified<ChainSegment> verified -> compare(verified.value());
+                    case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(peer, fault);
+                }
+            });
+        }
+    }
+
+    void beforeRestart() {
+        log.proof(log.head().height()).ifPresent(tip -> left = tip);
+    }
+
+    void tick() {
+        askedThisTick.clear();
+        if (left != null && log.proof(left.last().height()).isPresent()) {
+            compare(left);
+            left = null;
+        }
+    }
+
+    /** Compares the first block of a verified segment with the log. */
+    void compare(ChainSegment other) {
+        BlockHeader first = other.blocks().getFirst().header();
+        long height = Math.min(first.height(), log.top().height());
+        if (height < first.height() - 1 || !isNews(height)) {
+            return;
+        }
+        Hash own = log.digest(height);
+        if (own == null || own.equals(height == first.height() ? first.digest() : first.parent())) {
+            return;
+        }
+        if (height > forkHeight) {
+            raiseAlarm(height);
+        }
+        Branch.of(other)
+                .ifPresent(theirs -> log.proof(height).flatMap(Branch::of).ifPresent(ours -> keep(ours, theirs)));
+    }
+
+    private boolean isNews(long height) {
+        return height > forkHeight || (height > 0 && !hasEvidence);
+    }
+
+    private void raiseAlarm(long height) {
+        if (forkHeight == 0) {
+            LOG.error(
+                    "Ordering has forked: two different blocks are final at height {}. Executors save at most one branch. Too many orderers are faulty or have lost votes: tell all members.",
+                    height);
+        }
+        forkHeight = height;
+        host.monitor().count("alarm.fork", 1);
+    }
+
+    private void keep(Branch ours, Branch theirs) {
+        if (!hasEvidence) {
+            hasEvidence = keep(new Evidence.Fork(ours, theirs));
+            if (ours.finalization().view() == theirs.finalization().view()) {
+                keepDoubleVotes(ours.finalization(), theirs.finalization());
+            }
+        }
+    }
+
+    /** Whoever signed both finalizations of one view is convicted by name. */
+    private void keepDoubleVotes(VoteCertificate ours, VoteCertificate theirs) {
+        for (CommitteeSignatures.Entry one : ours.voters().entries()) {
+            for (CommitteeSignatures.Entry other : theirs.voters().entries()) {
+                if (one.signer() == other.signer()) {
+                    var _ = keep(new Evidence.ConflictingVotes(
+                            new Signed<>(ours.vote(), one.signer(), one.signature()),
+                            new Signed<>(theirs.vote(), other.signer(), other.signature())));
+                }
+            }
+        }
+    }
+
+    private boolean keep(Evidence evidence) {
+        if (verifier.evidence(evidence) instanceof Verified<Evidence> verified) {
+            evidenceStore.keep(verified);
+            return true;
+        }
+        return false;
+    }
+}

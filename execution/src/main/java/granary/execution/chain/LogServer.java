@@ -1,0 +1,79 @@
+package granary.execution.chain;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.follow.serve.ChainServer;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
+import granary.protocol.message.ChainMessage.BlocksRequest;
+import granary.protocol.message.ChainMessage.HeadersRequest;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.message.OperatorMessage.LastFinal;
+import granary.protocol.message.OperatorMessage.LastFinalRequest;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import org.jspecify.annotations.Nullable;
+
+/** Answers requests for the chain from the block log, as an orderer answers them, whatever state the ledger is in. */
+public final class LogServer {
+    private final Host host;
+    private final BlockLog log;
+    private final ChainServer blocks;
+
+    /** The last answer about the tip, which may have cost a read of the disk. */
+    private @Nullable Tip lastTip;
+
+    LogServer(Host host, Disk disk, BlockLog log) {
+        this.host = host;
+        this.log = log;
+        blocks = new ChainServer(host, disk, log);
+    }
+
+    /** Names the last block that this node may have echoed. The answer is complete if it can have forgotten no later one. */
+    public void onLastFinalRequest(Peer asker, LastFinalRequest request) {
+        log.synced()
+                .ifPresent(state -> host.network()
+                        .send(
+                                asker,
+                                new LastFinal(
+                                        request.request(),
+                                        state.tip().height(),
+                                        state.tip().digest(),
+                                        state.standing() == LogState.Standing.INTACT)));
+    }
+
+    public void disconnected(Peer peer) {
+        blocks.forget(peer);
+    }
+
+    /** Returns false if the message is no request. */
+    boolean answers(Peer asker, ChainMessage message) {
+        switch (message) {
+            case BlocksRequest request -> blocks.onBlocksRequest(asker, request);
+            case AncestorsRequest request -> blocks.onAncestorsRequest(asker, request);
+            case HeadersRequest request -> blocks.onHeadersRequest(asker, request);
+            case TipRequest(long nonce) -> log.synced().ifPresent(state -> sendTip(asker, nonce, state.tip()));
+            case ChainMessage.Blocks _, ChainMessage.Ancestors _, ChainMessage.Headers _, Tip _ -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void serveParked() {
+        blocks.serveParked();
+    }
+
+    /** A log that has just restarted lacks the finalization of its tip, and names none until it has one. */
+    private void sendTip(Peer asker, long nonce, BlockHeader tip) {
+        VoteCertificate finalization = lastTip != null && lastTip.header().equals(tip)
+                ? lastTip.finalization()
+                : log.stored().finalization(tip.height());
+        if (tip.height() == 0 || (finalization != null && finalization.finalizes(tip.digest()))) {
+            lastTip = new Tip(nonce, tip, finalization, null);
+            host.network().send(asker, lastTip);
+        }
+    }
+}
