@@ -159,15 +159,14 @@ public final class EchoedChain {
         } else if (alike >= executors.quorum()) {
             skipAheadIfLost(block);
         }
-        if (block.height() > log.top().height()) {
-            follower.expectBlockWithin(delayMillis);
-        }
+        expect(block.height());
         step();
     }
 
     /** An honest executor attests only a confirmed block. */
     public void onAttested(NodeId peer, Attestation attestation) {
         long height = attestation.height();
+        expect(height);
         if (height > log.confirmedHeight()
                 && peers.contains(peer)
                 && tally.addAttestation(peer, attestation.block()) >= executors.quorum()) {
@@ -215,6 +214,13 @@ public final class EchoedChain {
         server.serveParked();
         step();
         status.tick();
+    }
+
+    /** A peer's word that a block exists makes the follower ask more orderers for it soon. */
+    private void expect(long height) {
+        if (height > log.top().height()) {
+            follower.expectBlockWithin(delayMillis);
+        }
     }
 
     private void onFinalized(Verified<ChainSegment> segment) {

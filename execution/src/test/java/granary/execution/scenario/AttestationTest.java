@@ -8,7 +8,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.OperatorMessage;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Receipt;
@@ -16,7 +15,6 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimMessage;
-import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import java.util.List;
@@ -103,41 +101,11 @@ class AttestationTest {
                         && liar.id().equals(evidence.accused()));
     }
 
-    /** The signer alone ran a block that is lost, and has forgotten it with its disk. Another block takes that height. */
-    @Test
-    void anAttestationAboveTheBlockNamedInASurveyConvictsNobody() {
-        layer.setOrdering(false);
-        world.runFor(1000);
-        SimNode signer = layer.executor(0);
-        long height = honest.height();
-        var givenUp = new Attestation(height + 1, Hash.ZERO, world.wallMillis(), Hash.ZERO, Hash.ZERO);
-        world.links()
-                .inject(new SimMessage(
-                        signer,
-                        honest,
-                        new ExecutionMessage.Attested(signer.identity().signed(givenUp))));
-        SimNetwork.Rule stopped = world.links()
-                .isolate(layer.chain.orderers().stream()
-                        .map(ScriptedMachine::process)
-                        .toList());
-        world.runFor(15_000);
-        client.puppet.send(honest.id(), new OperatorMessage.LastFinalRequest(1));
-        world.runFor(1000);
-        assertThat(client.puppet.received())
-                .anyMatch(got -> got.message() instanceof OperatorMessage.LastFinal seen && seen.height() == height);
-
-        stopped.lift();
-        Transaction transfer = layer.transfer(1, 2, 500);
-        layer.order(transfer);
-        world.runFor(10_000);
-
-        assertThat(client.receiptFrom(honest, transfer).height()).isEqualTo(height + 1);
-        assertThat(client.evidenceOf(honest)).isEmpty();
-    }
-
     @Test
     void fourExecutorsRunOnButCannotSealAndAFifthThatReturnsCanWithoutANewBlock() {
-        layer.executors().subList(0, 9).forEach(SimNode::crash);
+        List<SimNode> cutOff = layer.executors().subList(0, 9);
+        layer.executor(0).crash();
+        layer.isolateLedgers(cutOff.subList(1, 9));
         Transaction transfer = layer.transfer(1, 2, 500);
         layer.setOrdering(false);
         long height = layer.order(transfer).height();

@@ -27,6 +27,7 @@ import granary.testbed.sim.TestGenesis;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -241,7 +242,9 @@ class CatchUpTest {
                 new ExecutionMessage.ChunkRequest(1, new ChunkQuery.Results(heights.getFirst(), heights.getLast())));
         world.runFor(3000);
 
-        List<ExecutionMessage.Chunk> parts = asker.received(ExecutionMessage.Chunk.class);
+        List<ExecutionMessage.Chunk> parts = asker.received(ExecutionMessage.Chunk.class).stream()
+                .sorted(Comparator.comparingInt(ExecutionMessage.Chunk::part))
+                .toList();
         assertThat(parts).map(ExecutionMessage.Chunk::part).containsExactly(0, 1);
         assertThat(parts).allMatch(part -> part.parts() == 2);
         var joined = new ByteArrayOutputStream();

@@ -14,6 +14,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
@@ -26,6 +27,7 @@ import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimMessage;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
@@ -194,6 +196,23 @@ final class ExecutionLayer implements Observer {
 
     void awaitState(SimNode node, NodeStatus.State state) {
         world.runUntil(() -> node.status().state() == state);
+    }
+
+    /** Cuts the ledgers on one side off from those processes. Their block logs go on, so the others can still save. */
+    SimNetwork.Rule partLedgers(List<SimNode> side, List<? extends SimProcess> others) {
+        return world.links()
+                .drop(envelope -> !envelope.carries(ExecutionMessage.Echoed.class)
+                        && !envelope.carries(ChainMessage.class)
+                        && ((side.contains(envelope.from()) && others.contains(envelope.to()))
+                                || (side.contains(envelope.to()) && others.contains(envelope.from()))));
+    }
+
+    SimNetwork.Rule isolateLedgers(List<SimNode> side) {
+        return partLedgers(
+                side,
+                world.processes().stream()
+                        .filter(process -> !side.contains(process))
+                        .toList());
     }
 
     /** Lets the node's messages be changed or lost, and expects nothing of it any more. */

@@ -2,6 +2,7 @@ package granary.execution.scenario;
 
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.VoteMark;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.NodeFactory;
@@ -89,6 +90,11 @@ final class WorkRecorder {
             @Override
             public void sync(Writes writes, Runnable durable) {
                 disk.sync(writes, durable);
+            }
+
+            @Override
+            public VoteMark voteMark() {
+                return disk.voteMark();
             }
         };
     }

@@ -8,6 +8,7 @@ import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
 import granary.testbed.byzantine.execution.BadSnapshotServer;
 import granary.testbed.byzantine.execution.FalseAttestor;
+import granary.testbed.byzantine.execution.FalseEchoer;
 import granary.testbed.byzantine.execution.FalseIndexer;
 import granary.testbed.byzantine.execution.StaleExecutor;
 import granary.testbed.byzantine.ordering.CensoringLeader;
@@ -220,6 +221,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
             case STALE_READ -> new StaleExecutor(context);
             case BAD_SNAPSHOT -> new BadSnapshotServer(context);
             case FALSE_ENTRIES -> new FalseIndexer(context);
+            case FALSE_ECHO -> new FalseEchoer(context);
         };
     }
 

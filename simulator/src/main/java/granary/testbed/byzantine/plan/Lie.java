@@ -32,7 +32,8 @@ public enum Lie {
     FALSE_ROOT("execution", "false-root", "blamed.false-root"),
     STALE_READ("execution", "stale-read", "blamed.stale-read", "client.watches_widened"),
     BAD_SNAPSHOT("execution", "bad-snapshot", "blamed.bad-snapshot", "snapshot.stalled_requests"),
-    FALSE_ENTRIES("execution", "false-entries", "blamed.false-entries", "blamed.withheld-entries", "blamed.bad-proof");
+    FALSE_ENTRIES("execution", "false-entries", "blamed.false-entries", "blamed.withheld-entries", "blamed.bad-proof"),
+    FALSE_ECHO("execution", "false-echo", "blamed.too-few-signatures");
 
     /** The lies that a member's client can tell, in its own lane. */
     public static final List<Lie> OF_MEMBERS = List.of(BAD_ENCODING, FLOOD, HOARD);
@@ -115,6 +116,7 @@ public enum Lie {
                         LieVariant.EXPIRED,
                         LieVariant.OVERDRAWN);
             case STALE_READ -> List.of(LieVariant.NO_RESULTS, LieVariant.PART, LieVariant.DAWDLE);
+            case FALSE_ECHO -> List.of(LieVariant.SILENT, LieVariant.PART, LieVariant.FORGED, LieVariant.AHEAD);
             case EQUIVOCATE, SILENT, FALSE_ROOT, BAD_SNAPSHOT, FALSE_ENTRIES -> List.of();
         };
     }
