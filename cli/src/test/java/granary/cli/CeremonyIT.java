@@ -242,8 +242,8 @@ class CeremonyIT {
         granary(onOrderer("recover", orderers.getFirst()) + reports, ExitCode.BAD_INPUT);
         granary("node survey --dir ~/mill --out ~/early-survey.json" + reports);
 
-        granary(onOrderer("report", orderers.getFirst()) + " --never-restored --out ~/untrue.json", ExitCode.BAD_INPUT);
-        granary(onOrderer("report", orderers.get(2)) + " --never-restored --out ~/report-2.json");
+        DiskImage.delete(home(orderers.get(2)).resolve("mark"));
+        granary(onOrderer("report", orderers.get(2)) + " --out ~/report-2.json");
         granary(
                 onOrderer("recover", orderers.getFirst()) + " --survey ~/early-survey.json" + reports,
                 ExitCode.BAD_INPUT);

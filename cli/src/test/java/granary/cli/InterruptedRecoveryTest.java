@@ -124,48 +124,8 @@ class InterruptedRecoveryTest {
         reportAndSurvey();
 
         assertThat(markVouchesForData()).isFalse();
-        granary.offline("node report --never-restored --config %s --out ~/vouched.json", network.configFile(WHOLE))
-                .done();
-        assertThat(markVouchesForData()).isFalse();
         recover().done();
         assertThat(markVouchesForData()).isTrue();
-    }
-
-    @ParameterizedTest(name = "the loss is shown by the mark: {0}, and the recovery is cut short once: {1}")
-    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-    void anAbandonedRecoveryDoesNotLetAnOperatorVouchForDataThatShowedALoss(boolean byMark, boolean cutShort)
-            throws IOException {
-        if (byMark) {
-            files.voteMark(network.genesis().network(), WHOLE).write(new Stamp(7, 1));
-        } else {
-            granary.offline("node fence ordering:3 --config %s", network.configFile(WHOLE))
-                    .done();
-        }
-        vouch().wasBadInput("cannot vouch");
-        reportAndSurvey();
-        if (cutShort) {
-            Path inTheWay = Files.createDirectory(files.dataDir().resolve("recovered.partial"));
-            recover().wasBadInput("cannot", "recovered");
-            Files.delete(inTheWay);
-        }
-        recover().done();
-        assertThat(markVouchesForData()).isTrue();
-
-        vouch().wasBadInput("cannot vouch");
-
-        reportAndSurvey();
-        recover().done();
-        assertThat(markVouchesForData()).isTrue();
-        vouch().wasBadInput("cannot vouch");
-    }
-
-    @Test
-    void anOperatorCanFirstVouchForALostMarkAfterAnAbandonedRecovery() throws IOException {
-        Files.delete(files.voteMarkFile(WHOLE));
-        reportAndSurvey();
-        recover().done();
-
-        vouch().done();
     }
 
     @Test
@@ -418,22 +378,17 @@ class InterruptedRecoveryTest {
         }
         var seen = new LastFinal(0, 0, BlockHeader.first(network.genesis()).digest(), true);
         var answers = new TreeMap<NodeId, LastFinal>();
-        FinalitySurvey.nodesIn(network.genesis()).forEach(node -> answers.put(node, seen));
+        network.genesis().execution().nodes().forEach(node -> answers.put(node, seen));
         FinalitySurveyFile.write(
                 network.genesis(),
                 reports,
-                new FinalitySurvey(answers),
+                new FinalitySurvey(answers, null),
                 Instant.now(),
                 granary.dir().resolve("survey.json"));
     }
 
     private Terminal.Ended report(String out) {
         return granary.offline("node report --config %s --out " + out, network.configFile(WHOLE));
-    }
-
-    private Terminal.Ended vouch() {
-        return granary.offline(
-                "node report --never-restored --config %s --out ~/vouched.json", network.configFile(WHOLE));
     }
 
     private Terminal.Ended recover() {

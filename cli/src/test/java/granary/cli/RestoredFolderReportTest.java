@@ -60,24 +60,12 @@ class RestoredFolderReportTest {
     }
 
     @Test
-    void nobodyCanVouchForAFolderWhoseMarkIsOldEvenAfterOtherReports() throws IOException {
+    void aFolderWhoseMarkIsOldIsNotWholeEvenAfterOtherReports() throws IOException {
         Folders.delete(home);
         Files.move(backup, home);
 
-        vouch().wasBadInput("cannot vouch");
         assertThat(isWhole(home)).isFalse();
-        vouch().wasBadInput("cannot vouch");
-    }
-
-    @Test
-    void anOperatorCanStillVouchForAFolderWhoseMarkIsMissing() throws IOException {
-        Files.delete(NodeFiles.voteMarkIn(home, ORDERER));
-
-        assertThat(vouch().json(ExitCode.DONE).get("vouched").asBoolean()).isTrue();
-    }
-
-    private Terminal.Ended vouch() {
-        return granary.offline("node report --config %s/node.toml --never-restored --out ~/report.json", home);
+        assertThat(isWhole(home)).isFalse();
     }
 
     private boolean isWhole(Path folder) {

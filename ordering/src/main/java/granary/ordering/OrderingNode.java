@@ -17,6 +17,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.Ancestors;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.HeadersRequest;
@@ -102,6 +103,8 @@ public final class OrderingNode implements NodeMachine {
             when sender.equals(NodeId.storage(acknowledgement.holder())) -> simplex.onAcknowledged(acknowledgement);
             case Progress progress
             when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onProgress(node, progress);
+            case Ancestors(var segment)
+            when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onAncestors(node, segment);
             case BlocksRequest request -> server.onBlocksRequest(sender, request);
             case AncestorsRequest request -> server.onAncestorsRequest(sender, request);
             case HeadersRequest request -> server.onHeadersRequest(sender, request);

@@ -1,9 +1,12 @@
 package granary.runtime;
 
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.Ancestors;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.Message;
@@ -69,9 +72,15 @@ public final class OperatorClient implements AutoCloseable {
         return ask(orderer, TipRequest::new, Tip.class, timeout);
     }
 
-    /** A storage node or an executor answers this only while it has no link to any orderer. */
+    /** Asks an executor where its block log ends. */
     public CompletableFuture<LastFinal> lastFinal(NodeId node, Duration timeout) {
         return ask(node, LastFinalRequest::new, LastFinal.class, timeout);
+    }
+
+    /** Asks for one block. Its answer carries no request number, so keep at most one such query open at each node. */
+    public CompletableFuture<ChainSegment> block(NodeId node, long height, Duration timeout) {
+        return ask(node, _ -> new AncestorsRequest(height, height), Ancestors.class, timeout)
+                .thenApply(Ancestors::segment);
     }
 
     public CompletableFuture<EvidenceItem> evidence(NodeId node, int index, Duration timeout) {
@@ -127,6 +136,7 @@ public final class OperatorClient implements AutoCloseable {
                 case Roots roots -> answer(sender, roots.request(), message);
                 case Records records -> answer(sender, records.request(), message);
                 case Tip tip -> answer(sender, tip.nonce(), message);
+                case Ancestors _ -> answer(sender, blockRequestAt(sender), message);
                 case LastFinal seen -> answer(sender, seen.request(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);
                 default -> host.network().unwanted(sender);
@@ -143,6 +153,15 @@ public final class OperatorClient implements AutoCloseable {
             } else {
                 host.network().unwanted(sender);
             }
+        }
+
+        private long blockRequestAt(Peer node) {
+            return open.entrySet().stream()
+                    .filter(entry -> entry.getValue().node().equals(node)
+                            && entry.getValue().answerKind() == Ancestors.class)
+                    .mapToLong(Map.Entry::getKey)
+                    .max()
+                    .orElse(0);
         }
 
         private void send(PendingRequest pending) {

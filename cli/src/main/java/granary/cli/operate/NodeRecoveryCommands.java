@@ -10,15 +10,17 @@ import granary.member.node.RecoveryNote;
 import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
+import granary.protocol.chain.ChainSegment;
+import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.VoteMark.Stamp;
+import granary.protocol.verify.Verifier;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import granary.runtime.StoppedNode;
@@ -26,14 +28,11 @@ import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.ReadOnlyDisk;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,23 +59,14 @@ final class NodeRecoveryCommands {
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the report.")
         Path out;
 
-        // Lets a whole disk count in a joint recovery although its vote mark is lost. Off because nothing can check the
-        // claim, and a false one can lose saved transfers. Turn it on only if you know that the data was never
-        // restored. There is no gain to measure. See journal/bugs/B40-restore-from-backups.md.
-        @Option(
-                names = "--never-restored",
-                description =
-                        "Vouch that only the vote mark was lost: the data is the very data on which the orderer last voted."
-                                + " If that is untrue, saved transfers can be lost.")
-        boolean vouches;
-
         @Override
         public Integer call() {
             var orderer = StoppedOrderer.configuredIn(config);
             boolean cancelled = orderer.abandonRecovery();
             JointRecovery.Report report;
             try {
-                report = writeReport(orderer);
+                report = orderer.report();
+                RecoveryReportFile.write(orderer.genesis(), report, Instant.now(), out);
             } catch (SetupException e) {
                 throw cancelled ? new SetupException(e.getMessage() + ". " + CANCELLED + " all the same", e) : e;
             }
@@ -85,37 +75,24 @@ final class NodeRecoveryCommands {
                             "node", report.node().toString(),
                             "cancelled_recovery", cancelled,
                             "certified_view", report.certifiedView(),
-                            "vouched", report.vouched(),
                             "whole", report.whole())),
                     "%s %s, and has reached view %d.%s Keep it stopped until you have run 'node recover'."
                             .formatted(
                                     report.node(),
-                                    report.whole() ? "is whole" : report.vouched() ? "is vouched for" : "has lost data",
+                                    report.whole() ? "is whole" : "has lost data",
                                     report.certifiedView(),
                                     cancelled ? " " + CANCELLED + "." : ""));
             return ExitCode.DONE;
-        }
-
-        private JointRecovery.Report writeReport(StoppedOrderer orderer) {
-            JointRecovery.Report report = orderer.report(vouches);
-            if (vouches && !report.vouched() && !report.whole()) {
-                throw new SetupException("cannot vouch for " + report.node()
-                        + ": its data records a loss, or its vote mark is there and is old or does not match the data");
-            }
-            RecoveryReportFile.write(orderer.genesis(), report, Instant.now(), out);
-            return report;
         }
     }
 
     @Command(
             name = "survey",
             description = {
-                "Ask every storage node and executor for the last final block that it saw, for 'node recover'.",
+                "Find the block on which the executors' logs end, for 'node recover'.",
                 "It is needed if two thirds of the orderers have lost data. One member runs it, while all orderers are stopped."
             })
     static final class Survey extends BaseCommand implements Callable<Integer> {
-        /** A node answers only once it has found its links to the orderers broken, which may take 10 s. */
-        private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
         @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the survey.")
         Path out;
@@ -124,31 +101,22 @@ final class NodeRecoveryCommands {
         List<Path> files;
 
         @Override
-        public Integer call() {
+        public Integer call() throws InterruptedException {
             try (LedgerAccess network = LedgerAccess.open(common.dir())) {
                 Genesis genesis = network.genesis();
                 List<JointRecovery.Report> reports = reportsIn(files, genesis);
-                FinalitySurvey survey = ask(network);
-                Plan.FenceThrough plan = allowed(JointRecovery.plan(genesis, reports, survey));
+                var verifier = new Verifier(genesis, Ed25519.SCHEME);
+                FinalitySurvey survey = new LogSurveyor(network.operator(), verifier).survey();
+                Plan.FenceThrough plan = allowed(JointRecovery.plan(verifier, reports, survey));
+                ChainSegment base = survey.base();
+                long height = base == null ? 0 : base.last().height();
                 FinalitySurveyFile.write(genesis, reports, survey, Instant.now(), out);
                 common.print(
-                        Map.of("view", plan.view()),
-                        "Ordering can go on after view %d. Send %s to every orderer's operator."
-                                .formatted(plan.view(), out));
+                        new TreeMap<>(Map.of("view", plan.view(), "height", height)),
+                        "Ordering can go on from block %d, after view %d. Send %s to every orderer's operator."
+                                .formatted(height, plan.view(), out));
                 return ExitCode.DONE;
             }
-        }
-
-        private static FinalitySurvey ask(LedgerAccess network) {
-            var answers = new ConcurrentSkipListMap<NodeId, LastFinal>();
-            List<CompletableFuture<Void>> asked = FinalitySurvey.nodesIn(network.genesis()).stream()
-                    .map(node -> network.operator()
-                            .lastFinal(node, TIMEOUT)
-                            .thenAccept(seen -> answers.put(node, seen))
-                            .exceptionally(_ -> null))
-                    .toList();
-            asked.forEach(CompletableFuture::join);
-            return new FinalitySurvey(answers);
         }
     }
 
@@ -156,7 +124,7 @@ final class NodeRecoveryCommands {
             name = "recover",
             description = {
                 "Bring ordering back after a third or more of the orderers have lost data. Every orderer's operator runs it.",
-                "It is safe only if no node or operator lies, and every orderer has been stopped since its report."
+                "Every orderer must have been stopped since its report."
                         + " See 'Recover from too many lost disks' in docs/operations.md."
             })
     static final class Recover extends BaseCommand implements Callable<Integer> {
@@ -179,14 +147,14 @@ final class NodeRecoveryCommands {
                     survey == null
                             ? JointRecovery.plan(genesis.ordering(), reports)
                             : JointRecovery.plan(
-                                    genesis,
+                                    new Verifier(genesis, Ed25519.SCHEME),
                                     reports,
                                     FinalitySurveyFile.read(genesis, reports, Instant.now(), survey)));
             JointRecovery.Report own = reports.stream()
                     .filter(report -> report.node().equals(orderer.node()))
                     .findFirst()
                     .orElseThrow();
-            if (!own.equals(orderer.report(own.vouched())) && !orderer.wasCutShort(own, plan)) {
+            if (!own.equals(orderer.report()) && !orderer.wasCutShort(own, plan)) {
                 throw new SetupException("cannot recover: " + own.node()
                         + " has run, been recovered or changed since its report. Begin again with new reports");
             }
@@ -225,12 +193,12 @@ final class NodeRecoveryCommands {
             return new StoppedOrderer(files, identity.genesis(), identity.self());
         }
 
-        JointRecovery.Report report(boolean operatorVouches) {
-            return read(disk -> JointRecovery.Report.of(genesis, node, disk, stampInMark(), operatorVouches));
+        JointRecovery.Report report() {
+            return read(disk -> JointRecovery.Report.of(genesis, node, disk, stampInMark()));
         }
 
         /**
-         * The node then starts as one that has lost data. Its operator can still vouch for it, unless it showed a loss before. The mark
+         * The node then starts as one that has lost data. The mark
          * and the data are each changed, since either may be the only one of the two that is in its place. If neither is,
          * a write of the mark that stands in makes the absent one old. Returns whether there was a recovery.
          */
@@ -238,8 +206,7 @@ final class NodeRecoveryCommands {
             boolean inMark = read(this::abandonInMark);
             boolean inData = read(JointRecovery::isArmed);
             if (inData) {
-                new StoppedNode(genesis, node, files.dataDir())
-                        .amend(read(disk -> JointRecovery.disarming(disk, new SecureRandom())));
+                new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.disarming(new SecureRandom()));
             }
             if (files.voteMark(genesis.network(), node).machineRemembersRecovery()) {
                 throw new SetupException("cannot make sure that the earlier recovery of " + node
@@ -282,7 +249,7 @@ final class NodeRecoveryCommands {
 
         /**
          * A missing mark is given a stamp of its own, or one report would fit every loss of the machine. An old mark
-         * shows a restore, so it is given the stamp of a vote that the data lacks, for which nobody can vouch.
+         * shows a restore, so it is given the stamp of a vote that the data lacks.
          */
         private Stamp stampInMark() {
             var random = new SecureRandom();
@@ -295,10 +262,11 @@ final class NodeRecoveryCommands {
          * note follows the plan's writes, so that no copy of the data has the note without them.
          */
         void fence(JointRecovery.Report reported, Plan.FenceThrough plan) {
-            Stamp fresh = read(disk -> JointRecovery.stampAfter(genesis, disk, reported, plan));
-            new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.writes(genesis, node, plan, fresh));
+            Stamp fresh = JointRecovery.stampAfter(reported.marked(), plan);
+            new StoppedNode(genesis, node, files.dataDir())
+                    .amend(read(disk -> JointRecovery.writes(genesis, node, disk, plan, fresh)));
             var note = new RecoveryNote(files, node);
-            if (plan.parentView().isPresent()) {
+            if (plan.survey() != null) {
                 note.write();
             }
             note.writeGuard();

@@ -2,12 +2,16 @@ package granary.member.ceremony;
 
 import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.chain.ChainSegment;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,7 +24,8 @@ import java.util.stream.Collectors;
 public final class FinalitySurveyFile {
     record Seen(String node, long height, String block, boolean complete) {}
 
-    record Document(List<RecoveryReportFile.Document> reports, List<Seen> answers) {}
+    /** @param base the base with its finalization, in hexadecimal, or empty for block 0 */
+    record Document(List<RecoveryReportFile.Document> reports, List<Seen> answers, String base) {}
 
     private FinalitySurveyFile() {}
 
@@ -32,13 +37,15 @@ public final class FinalitySurveyFile {
                         answer.getValue().block().toString(),
                         answer.getValue().complete()))
                 .toList();
+        ChainSegment base = survey.base();
         PublicFiles.writeJson(
                 file,
                 new Document(
                         reports.stream()
                                 .map(report -> RecoveryReportFile.documentOf(genesis, report, now))
                                 .toList(),
-                        answers));
+                        answers,
+                        base == null ? "" : HexFormat.of().formatHex(base.encode())));
     }
 
     public static FinalitySurvey read(Genesis genesis, List<Report> reports, Instant now, Path file) {
@@ -51,9 +58,14 @@ public final class FinalitySurveyFile {
             for (Seen seen : document.answers()) {
                 answers.put(
                         NodeId.parse(seen.node()),
-                        new LastFinal(0, seen.height(), RecoveryReportFile.hash(seen.block()), seen.complete()));
+                        new LastFinal(
+                                0,
+                                seen.height(),
+                                Hash.at(PublicFiles.bytes(seen.block(), Hash.BYTES, "a block's hash"), 0),
+                                seen.complete()));
             }
-            return new FinalitySurvey(answers);
+            byte[] base = PublicFiles.bytes(document.base(), document.base().length() / 2, "the base");
+            return new FinalitySurvey(answers, base.length == 0 ? null : LayoutReader.decode(base, ChainSegment::read));
         });
     }
 }

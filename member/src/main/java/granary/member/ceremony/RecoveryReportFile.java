@@ -1,16 +1,13 @@
 package granary.member.ceremony;
 
-import granary.ordering.chain.HeldChain;
 import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.VoteMark.Stamp;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 
 /** Reads and writes the file that carries one stopped orderer's report to the other operators of a joint recovery. */
 public final class RecoveryReportFile {
@@ -22,15 +19,8 @@ public final class RecoveryReportFile {
             int orderer,
             long certifiedView,
             boolean whole,
-            boolean vouched,
             long markIncarnation,
             long markCount,
-            long notarizedView,
-            long finalizedView,
-            long heldView,
-            boolean unbroken,
-            long finalHeight,
-            List<String> blocksAbove,
             long madeAtMillis) {}
 
     private RecoveryReportFile() {}
@@ -45,20 +35,9 @@ public final class RecoveryReportFile {
                 report.node().index(),
                 report.certifiedView(),
                 report.whole(),
-                report.vouched(),
                 report.marked().incarnation(),
                 report.marked().count(),
-                report.held().notarizedView(),
-                report.held().finalizedView(),
-                report.held().heldView(),
-                report.held().unbroken(),
-                report.held().finalHeight(),
-                report.held().above().stream().map(Hash::toString).toList(),
                 now.toEpochMilli());
-    }
-
-    static Hash hash(String hex) {
-        return Hash.at(PublicFiles.bytes(hex, Hash.BYTES, "a block's hash"), 0);
     }
 
     public static Report read(Genesis genesis, Instant now, Path file) {
@@ -76,16 +55,6 @@ public final class RecoveryReportFile {
                 NodeId.ordering(document.orderer()),
                 document.certifiedView(),
                 document.whole(),
-                document.vouched(),
-                new Stamp(document.markIncarnation(), document.markCount()),
-                new HeldChain(
-                        document.notarizedView(),
-                        document.finalizedView(),
-                        document.heldView(),
-                        document.unbroken(),
-                        document.finalHeight(),
-                        document.blocksAbove().stream()
-                                .map(RecoveryReportFile::hash)
-                                .toList()));
+                new Stamp(document.markIncarnation(), document.markCount()));
     }
 }

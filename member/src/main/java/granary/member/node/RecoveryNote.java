@@ -17,7 +17,7 @@ import java.util.UUID;
 
 /**
  * Keeps an orderer from starting on data from before a joint recovery that needed a survey. Such data may hold a final block
- * that the recovery gave up, and the node would serve it to followers as soon as it started.
+ * that the recovery gave up, and serving it could split the executors and so halt the ledger.
  *
  * <p>The note is a random name, which is written both into the data folder and beside the vote mark, where no backup reaches.
  * A second file there, the guard, keeps the orderer from carrying out a recovery that may have been cancelled.

@@ -8,8 +8,6 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -73,36 +71,6 @@ public final class BlockTree {
         return openView > view
                 ? missingCertificateOf(openView)
                 : ancestors.downFrom(view, requireNonNull(notarized(view)));
-    }
-
-    /** Describes what a leader could build on from this disk alone. */
-    public HeldChain held() {
-        long headView = chain.head().view();
-        long notarizedView = Math.max(headView, certificates.highestNotarizedView());
-        long finalizedView = Math.max(headView, certificates.finalizedView());
-        if (chain.missingBlocks() > 0) {
-            return new HeldChain(notarizedView, finalizedView, -1, false, 0, List.of());
-        }
-        long heldView = notarizedView;
-        while (heldView > headView && !holdsWithAncestors(heldView)) {
-            heldView--;
-        }
-        var above = new ArrayList<Hash>();
-        long view = heldView;
-        for (Hash digest = requireNonNull(notarized(view)); view > headView; ) {
-            above.add(digest);
-            BlockHeader header = requireNonNull(pending.get(view, digest)).header();
-            view = header.parentView();
-            digest = header.parent();
-        }
-        boolean unbroken = tip() instanceof Ancestry.Known;
-        return new HeldChain(
-                notarizedView, finalizedView, heldView, unbroken, chain.head().height(), above.reversed());
-    }
-
-    private boolean holdsWithAncestors(long view) {
-        Hash block = notarized(view);
-        return block != null && ancestors.downFrom(view, block) instanceof Ancestry.Known;
     }
 
     /**

@@ -30,6 +30,7 @@ public final class CertificateStore {
 
     private final Disk disk;
     private final ViewTable<VoteCertificate> stored;
+    private final long skippedView;
     private long highestView;
     private @Nullable VoteCertificate highestNotarization;
     private @Nullable VoteCertificate highestFinalization;
@@ -41,6 +42,8 @@ public final class CertificateStore {
 
     CertificateStore(Disk disk, Committee orderers) {
         this.disk = disk;
+        skippedView = OrderingTable.SKIPPED.number(disk);
+        highestView = skippedView;
         OrderingTable.CERTIFICATES.forEach(disk, VoteCertificate::read, certificate -> {
             if (certificate.voters().entries().stream().anyMatch(voter -> !orderers.has(voter.signer()))) {
                 throw new UnreadableDataException("a stored certificate names a voter that does not exist");
@@ -76,7 +79,7 @@ public final class CertificateStore {
 
     /** Whether a certificate of this vote would be new. A finalization settles every view up to its own. */
     public boolean lacks(Vote vote) {
-        return vote.view() > finalizedView() && get(vote.choice(), vote.view()) == null;
+        return vote.view() > finalizedView() && !isSkipped(vote.view()) && get(vote.choice(), vote.view()) == null;
     }
 
     /** Writes the certificate without a sync. The next vote's sync covers it, and nothing depends on it before then. */
@@ -89,7 +92,12 @@ public final class CertificateStore {
     }
 
     public boolean isNullified(long view) {
-        return get(Choice.NULLIFY, view) != null;
+        return isSkipped(view) || get(Choice.NULLIFY, view) != null;
+    }
+
+    /** Whether a recovery has given up whatever was decided in this view. */
+    public boolean isSkipped(long view) {
+        return view <= skippedView && view > finalizedView();
     }
 
     /** Returns the highest view between the two that is not known to be nullified, or the lower one if all above it are. */
@@ -98,7 +106,7 @@ public final class CertificateStore {
         // A long run is followed to its end, or a near parent would displace what was read for a deep one.
         while ((view > aboveView || throughView - view >= LONG_RUN_VIEWS) && isNullified(view)) {
             boolean remembered = view > nullifiedAboveView && view <= nullifiedThroughView;
-            view = remembered ? nullifiedAboveView : view - 1;
+            view = isSkipped(view) ? finalizedView() : remembered ? nullifiedAboveView : view - 1;
         }
         if (throughView - view >= LONG_RUN_VIEWS
                 && (view != nullifiedAboveView || throughView > nullifiedThroughView)) {
@@ -130,7 +138,7 @@ public final class CertificateStore {
 
     /** Returns a certificate of the highest view, if that is above the given one. */
     public @Nullable VoteCertificate latestAbove(long view) {
-        return highestView() > view ? highest().getLast() : null;
+        return highestView() > Math.max(view, skippedView) ? highest().getLast() : null;
     }
 
     /** Returns what brings a peer up to date: the highest finalization, and the certificate that opened this view. */

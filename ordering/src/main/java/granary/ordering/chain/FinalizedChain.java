@@ -215,7 +215,7 @@ public final class FinalizedChain implements ServedChain {
         var writes = new Writes();
         // The finalization is kept so that this stretch can be served without a bridge all the way to the head.
         long finalizedHeight = segment.finalized().height();
-        if (finalizedHeight < head.height()) {
+        if (finalizedHeight < head.height() && (finalizedHeight <= gap.throughHeight() || holds(segment.finalized()))) {
             writes.put(
                     OrderingTable.FINALIZATIONS.key(finalizedHeight),
                     segment.finalization().encode());
@@ -260,6 +260,12 @@ public final class FinalizedChain implements ServedChain {
         within.clear();
         open(absent, writes);
         disk.write(writes, () -> {});
+    }
+
+    /** A finalization may be of a block that a recovery gave up. */
+    private boolean holds(BlockHeader header) {
+        Block block = block(header.height());
+        return block != null && block.header().equals(header);
     }
 
     boolean mayBeMissing(BlockHeader header) {

@@ -3,14 +3,17 @@ package granary.ordering.sync;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.FinalizedChain;
+import granary.ordering.view.DeadlineTimer;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
@@ -19,10 +22,12 @@ import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Fetches final blocks from peers when this node is behind: up to the tip, then the gaps below, newest first. */
+/** Fetches final blocks from peers when this node is behind: up to the tip, then the gaps below, newest first.
+ * Executors can fill a gap too. */
 public final class BlockSync {
     /** A peer that sends segments this large is asked again. A peer that sends smaller ones is not. */
     private static final int LARGE_SEGMENT_BYTES = FinalBlocks.MAX_SEGMENT_BYTES / 2;
@@ -38,6 +43,7 @@ public final class BlockSync {
     private final FinalizedChain chain;
     private final CertificateStore certificates;
     private final BackfillClient backfill;
+    private final LogFetcher logs;
     private final Consumer<Verified<VoteCertificate>> certified;
     private final Runnable changed;
     private final BitSet checking = new BitSet();
@@ -45,13 +51,15 @@ public final class BlockSync {
     private int unwrittenSegments;
 
     public BlockSync(
-            Verifier verifier,
+            NodeIdentity identity,
             Host host,
+            DeadlineTimer timer,
             BlockTree tree,
             BackfillClient backfill,
             Consumer<Verified<VoteCertificate>> certified,
             Runnable changed) {
-        this.verifier = verifier;
+        verifier = identity.verifier();
+        logs = new LogFetcher(identity, host, timer);
         this.host = host;
         chain = tree.chain();
         certificates = tree.certificates();
@@ -79,6 +87,7 @@ public final class BlockSync {
         if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS) {
             var request = new HistoryRequest(gap.fromHeight(), gap.throughHeight());
             backfill.wantNow(request, preferredPeers);
+            logs.want(gap);
             backfill.showIfUnanswered(request, certificates::highest);
         }
         if (!chain.knowsLiveBatches()) {
@@ -102,6 +111,28 @@ public final class BlockSync {
         });
     }
 
+    public void onAncestors(NodeId executor, ChainSegment segment) {
+        Optional<Hash> wanted = chain.highestGap().map(gap -> gap.above().parent());
+        if (logs.acceptsAnswerFrom(executor)
+                && wanted.equals(Optional.of(segment.last().digest()))) {
+            host.workers().run(() -> verifier.ordering().segmentEndingOn(wanted.orElseThrow(), segment), verdict -> {
+                switch (verdict) {
+                    case Verified<ChainSegment> verified -> fill(executor, verified);
+                    case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(executor, fault);
+                }
+                changed.run();
+            });
+        }
+    }
+
+    private void fill(NodeId source, Verified<ChainSegment> verified) {
+        if (chain.canFillWith(verified.value())) {
+            logs.onFilledBy(source);
+            unwrittenSegments++;
+            chain.fill(verified, this::onWritten);
+        }
+    }
+
     /** A detached segment can only fill a gap, and the block above the gap proves it. */
     private Supplier<Verdict<ChainSegment>> checkOf(ChainSegment segment) {
         if (!segment.isDetached()) {
@@ -119,6 +150,7 @@ public final class BlockSync {
 
     private boolean raisesHead(ChainSegment segment) {
         return segment.bridge().isEmpty()
+                && !certificates.isSkipped(segment.last().view())
                 && segment.last().height() > chain.head().height();
     }
 
@@ -138,9 +170,8 @@ public final class BlockSync {
                             .filter(block -> block.height() > headHeight)
                             .toList(),
                     segment.finalization());
-        } else if (chain.canFillWith(segment)) {
-            unwrittenSegments++;
-            chain.fill(verified, this::onWritten);
+        } else {
+            fill(sender, verified);
         }
         changed.run();
     }

@@ -1,128 +1,84 @@
 package granary.ordering.vote;
 
-import static java.util.Objects.requireNonNull;
-
-import granary.ordering.chain.HeldChain;
-import granary.ordering.vote.JointRecovery.Plan;
-import granary.ordering.vote.JointRecovery.Report;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.LastFinal;
-import java.util.Comparator;
+import granary.protocol.verify.Verifier;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The last final block that each storage node and executor has seen, asked while all orderers are stopped. It allows a
- * {@link JointRecovery} with so few whole orderers that the others may have finalized a block without them. If all three
- * rules hold, such a block never had an effect, and another may take its height.
+ * Where the executors' block logs end, asked while all orderers are stopped. It allows a {@link JointRecovery} however many
+ * orderers have lost their data.
  *
- * <ul>
- *   <li>One disk holds an unbroken chain up to the highest notarization and certificate on any disk. So a leader can build
- *       on it.
- *   <li>Every storage node and executor has answered, and that chain has the block that each one named.
- *   <li>No saved block can have been forgotten. A transfer is saved only under a seal, so it is enough that every quorum
- *       of executors has one whose answer is complete. It is also enough that more than f orderers are whole or vouched
- *       for, since no view above their certificates was then finalized.
- * </ul>
+ * <p>The <em>base</em> is the block on which n - f intact logs end. Executors attest a block only once n - f of them have
+ * synced it, and any two such sets share more than f. So unless more than f executors lie or forget, the base extends every
+ * block that was attested, and an honest executor serves it with all its ancestors. Executors fetch the blocks that their peers
+ * have echoed, so the logs come to agree unless ordering has forked. A final block above the base had no effect, and is given up.
  *
- * <p>If the first rule fails, every orderer goes back to the highest notarized block that one disk holds with its ancestors,
- * as if all had lost what came after. The other two rules must hold for that chain, and no disk may know a later final block.
- *
- * <p>Either way every later block must extend that chain. A named block may have been final only through a descendant that is
- * lost, and Simplex lets a leader pass over a block whose view was nullified. So every orderer deletes the nullification of the
- * chain's last view, and its votes above the fence, which may be for a block that has passed over it.
+ * @param base that block alone, with its finalization. It is null for block 0, or if there is no base
  */
-public record FinalitySurvey(SortedMap<NodeId, LastFinal> answers) {
-    private static final String LET_THEM_EXCHANGE =
-            "Start all orderers for a minute, so that they pass on what they hold, and begin again with new reports."
-                    + " Whoever has run 'node recover' since its last report must run 'node report' before that start";
-
-    /** Returns the nodes that must answer. */
-    public static List<NodeId> nodesIn(Genesis genesis) {
-        return Stream.concat(genesis.storage().nodes().stream(), genesis.execution().nodes().stream())
+public record FinalitySurvey(
+        SortedMap<NodeId, LastFinal> answers, @Nullable ChainSegment base) {
+    /** Returns the answer that n - f executors with intact logs gave, if there is one. */
+    public static Optional<LastFinal> agreedIn(Committee executors, SortedMap<NodeId, LastFinal> answers) {
+        List<LastFinal> intact = executors.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(answers.get(node)))
+                .filter(LastFinal::complete)
+                .map(end -> new LastFinal(0, end.height(), end.block(), true))
                 .toList();
+        return intact.stream()
+                .filter(end -> Collections.frequency(intact, end) >= executors.liveQuorum())
+                .findFirst();
     }
 
-    Plan judge(Genesis genesis, List<Report> reports) {
-        List<NodeId> silent = nodesIn(genesis).stream()
-                .filter(node -> !answers.containsKey(node))
-                .toList();
-        if (!silent.isEmpty()) {
-            return new Plan.Refused(silent + " did not answer. Each must be running, and have no link to any orderer");
+    /** Returns what an executor served, if it is the agreed block alone, with a true finalization. */
+    public static Optional<ChainSegment> baseIn(Verifier verifier, LastFinal agreed, ChainSegment served) {
+        return Optional.of(served)
+                .filter(segment -> segment.blocks().size() == 1
+                        && segment.bridge().isEmpty()
+                        && segment.last().digest().equals(agreed.block())
+                        && verifier.ordering().segment(segment).holds());
+    }
+
+    /** Returns why the survey does not show a base, if it does not. */
+    Optional<String> flaw(Verifier verifier) {
+        Committee executors = verifier.genesis().execution();
+        Optional<LastFinal> agreed = agreedIn(executors, answers);
+        if (agreed.isEmpty()) {
+            return Optional.of(
+                    "%d executors must have intact logs that end on the same block, or a saved block may be missed. %s"
+                            .formatted(
+                                    executors.liveQuorum(),
+                                    executors.nodes().stream()
+                                            .map(this::describe)
+                                            .collect(Collectors.joining(", "))));
         }
-        List<HeldChain> chains = chainsToBuildOn(reports);
-        if (chains.isEmpty()) {
-            return goingBack(genesis, reports);
-        }
-        for (NodeId node : nodesIn(genesis)) {
-            LastFinal seen = requireNonNull(answers.get(node));
-            if (chains.stream().noneMatch(chain -> chain.includesFinal(seen.height(), seen.block()))) {
-                return new Plan.Refused(
-                        "%s has seen block %d final, and no orderer holds it. Only a later copy of an orderer's data can help"
-                                .formatted(node, seen.height()));
-            }
-        }
-        return whyABlockMayBeForgotten(genesis, reports)
-                .<Plan>map(Plan.Refused::new)
-                .orElseGet(() -> new Plan.FenceThrough(
-                        JointRecovery.highestCertifiedView(reports),
-                        false,
-                        OptionalLong.of(chains.getFirst().heldView())));
-    }
-
-    /** The orderers' word cannot stand in for the executors' here, since a block that is given up may have been final. */
-    private Plan goingBack(Genesis genesis, List<Report> reports) {
-        HeldChain longest = reports.stream()
-                .map(Report::held)
-                .max(Comparator.comparingLong(HeldChain::heldView))
-                .orElseThrow();
-        boolean losesNothingKnown = reports.stream()
-                        .allMatch(report -> report.held().finalizedView() <= longest.heldView())
-                && answers.values().stream().allMatch(seen -> longest.includesFinal(seen.height(), seen.block()));
-        return losesNothingKnown
-                        && unsureAmong(genesis.execution())
-                                < genesis.execution().quorum()
-                ? new Plan.FenceThrough(longest.heldView(), true, OptionalLong.of(longest.heldView()))
-                : new Plan.Refused(
-                        "no orderer holds the whole chain up to the last notarized block. " + LET_THEM_EXCHANGE);
-    }
-
-    private long unsureAmong(Committee executors) {
-        return executors.nodes().stream()
-                .filter(node -> !requireNonNull(answers.get(node)).complete())
-                .count();
-    }
-
-    /** They all end on the same block. */
-    private static List<HeldChain> chainsToBuildOn(List<Report> reports) {
-        long certifiedView = JointRecovery.highestCertifiedView(reports);
-        long notarizedView = reports.stream()
-                .mapToLong(report -> report.held().notarizedView())
-                .max()
-                .orElseThrow();
-        return reports.stream()
-                .filter(report -> report.certifiedView() == certifiedView)
-                .map(Report::held)
-                .filter(held -> held.unbroken() && held.notarizedView() == notarizedView)
-                .toList();
-    }
-
-    private Optional<String> whyABlockMayBeForgotten(Genesis genesis, List<Report> reports) {
-        Committee executors = genesis.execution();
-        long unsure = unsureAmong(executors);
-        long current = reports.stream()
-                .filter(report -> report.whole() || report.vouched())
-                .count();
-        return unsure < executors.quorum() || current > genesis.ordering().faults()
+        boolean holdsBase = base == null
+                ? agreed.get()
+                        .block()
+                        .equals(BlockHeader.first(verifier.genesis()).digest())
+                : baseIn(verifier, agreed.get(), base).isPresent();
+        return holdsBase
                 ? Optional.empty()
-                : Optional.of(
-                        ("%d executors have not caught up since they last started, and may have sealed a block and forgotten it. "
-                                        + "Only %d orderers are whole or vouched for, and without the executors it needs %d")
-                                .formatted(unsure, current, genesis.ordering().faults() + 1));
+                : Optional.of("the survey lacks block %d with its finalization. Make it again"
+                        .formatted(agreed.get().height()));
+    }
+
+    private String describe(NodeId executor) {
+        LastFinal end = answers.get(executor);
+        if (end == null) {
+            return executor + " did not answer";
+        }
+        return end.complete()
+                ? "%s ends on block %d (%.8s)".formatted(executor, end.height(), end.block())
+                : executor + " may have forgotten a block";
     }
 }

@@ -1,9 +1,9 @@
 package granary.ordering.vote;
 
 import granary.ordering.chain.BlockTree;
-import granary.ordering.chain.HeldChain;
+import granary.ordering.chain.ChainReset;
 import granary.ordering.chain.OrderingTable;
-import granary.protocol.chain.Vote;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Committee;
@@ -14,30 +14,34 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Writes;
+import granary.protocol.verify.Verifier;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.function.LongFunction;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way back when more than f orderers have lost data, so that none of them can take a fence. No node takes it by
- * itself: the operators stop every orderer, exchange reports on their disks, and fence those that have lost data through
- * H, the highest view of which any disk holds a certificate. <b>It is safe only if nobody lies.</b>
+ * itself: the operators stop every orderer, and exchange reports on their disks. A lie or a mistake here can fork ordering,
+ * which may halt the ledger, but executors then still save at most one branch.
+ *
+ * <p><b>If more than f orderers are whole,</b> the others are fenced through H, the highest view of which any disk holds a
+ * certificate.
  *
  * <ul>
- *   <li>More than f orderers must be whole, so that every quorum that ever voted has one. It stored a block's
- *       notarization before it voted to finalize it, so no view above H was finalized. It also holds every block that it
- *       voted for, and the certificates that lead to it.
+ *   <li>Every quorum that ever voted has a whole orderer. It stored a block's notarization before it voted to finalize it,
+ *       so no view above H was finalized. It also holds every block that it voted for, and the certificates that lead to it.
  *   <li>Through H the others sign nothing more, so whatever was decided there stands.
  *   <li>Above H they may vote anew. The votes that they forgot there are in no stored certificate, and went from every
  *       memory when the orderers stopped.
  * </ul>
  *
- * <p>With f or fewer whole, a {@link FinalitySurvey} of the other layers must take the place of the first rule.
+ * <p><b>With a {@link FinalitySurvey},</b> none need be whole. Every orderer goes to the survey's base, passes over all views
+ * in which anybody can have voted, and fetches the blocks that it lacks from the executors.
  */
 public final class JointRecovery {
-    /** Is set in a recovery's stamp if the data or the mark showed a loss, so that cancelling it can record that again. */
-    private static final long LOSS_BIT = 2;
+    /** An idle ledger takes over half a year for this many views, so no forgotten vote can conflict with a new one. */
+    private static final long SKIPPED_VIEWS = 1 << 24;
 
     private JointRecovery() {}
 
@@ -45,32 +49,18 @@ public final class JointRecovery {
      * What one stopped orderer's disk holds.
      *
      * @param whole whether it has lost nothing, or has since recovered all that it lost
-     * @param vouched whether it lacks only its vote mark, and its operator has said that the data was never restored.
-     *     It is fenced all the same
      * @param marked the stamp in its vote mark. A recovery or a vote changes that, so the report fits only until then
      */
-    public record Report(
-            NodeId node, long certifiedView, boolean whole, boolean vouched, Stamp marked, HeldChain held) {
+    public record Report(NodeId node, long certifiedView, boolean whole, Stamp marked) {
         /** Reads a stopped orderer's disk. One that has no vote mark must be given a {@link #freshStamp} first. */
         public static Report of(Genesis genesis, NodeId node, Disk disk, Stamp marked) {
-            return of(genesis, node, disk, marked, false);
-        }
-
-        /** The operator's word counts only if nothing on the disk or in the mark speaks against it. */
-        public static Report of(Genesis genesis, NodeId node, Disk disk, Stamp marked, boolean operatorVouches) {
             var tree = BlockTree.on(disk, genesis);
             long fence = OrderingTable.FENCE.number(disk);
             boolean hasRefilled = fence == 0
                     || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
             boolean knowsOfNoLoss = DiskHeader.isOn(disk, genesis, node) && OrderingTable.LOSS.number(disk) == 0;
-            StampRange stamps = StampRange.on(disk);
-            boolean whole = knowsOfNoLoss && stamps.admits(marked) && hasRefilled && !awaitsStart(marked);
-            // The fence of an abandoned recovery says nothing about the data, and must not keep it from the next one.
-            boolean vouched = operatorVouches
-                    && knowsOfNoLoss
-                    && awaitsStart(marked)
-                    && (hasRefilled || awaitsStart(stamps.latest()));
-            return new Report(node, tree.certificates().highestView(), whole, vouched, marked, tree.held());
+            boolean whole = knowsOfNoLoss && StampRange.on(disk).admits(marked) && hasRefilled && !awaitsStart(marked);
+            return new Report(node, tree.certificates().highestView(), whole, marked);
         }
     }
 
@@ -79,13 +69,11 @@ public final class JointRecovery {
         /**
          * The orderers that it changes sign nothing more through the view.
          *
-         * @param goesBack whether some disk holds a certificate above the view, which is given up
-         * @param parentView after a survey, the view of the block that every later one must extend. Every orderer, even a
-         *     whole one, then deletes that view's nullification, and its votes and certificates above the fence
+         * @param survey if there is one, every orderer goes to its base, even a whole one
          */
-        record FenceThrough(long view, boolean goesBack, OptionalLong parentView) implements Plan {
+        record FenceThrough(long view, @Nullable FinalitySurvey survey) implements Plan {
             public boolean changes(Report orderer) {
-                return parentView.isPresent() || !orderer.whole();
+                return survey != null || !orderer.whole();
             }
         }
 
@@ -94,24 +82,33 @@ public final class JointRecovery {
 
     /** Plans from the orderers' disks alone. */
     public static Plan plan(Committee orderers, List<Report> reports) {
-        return plan(
-                orderers,
-                reports,
-                whole -> new Plan.Refused(
-                        "only %d orderers are whole, and the others may have finalized a block that no disk holds. Run 'node survey'"
-                                .formatted(whole)));
+        long whole = reports.stream().filter(Report::whole).count();
+        return refusal(orderers, reports)
+                .orElseGet(() -> whole > orderers.faults()
+                        ? new Plan.FenceThrough(highestCertifiedView(reports), null)
+                        : new Plan.Refused(
+                                "only %d orderers are whole, and the others may have finalized a block that no disk holds. Run 'node survey'"
+                                        .formatted(whole)));
     }
 
     /** The survey must have been made after the reports, and before any orderer started again. */
-    public static Plan plan(Genesis genesis, List<Report> reports, FinalitySurvey survey) {
-        return plan(genesis.ordering(), reports, _ -> survey.judge(genesis, reports));
+    public static Plan plan(Verifier verifier, List<Report> reports, FinalitySurvey survey) {
+        ChainSegment base = survey.base();
+        return refusal(verifier.genesis().ordering(), reports)
+                .or(() -> survey.flaw(verifier).map(Plan.Refused::new))
+                .orElseGet(() -> new Plan.FenceThrough(
+                        Math.max(
+                                        highestCertifiedView(reports),
+                                        base == null ? 0 : base.last().view())
+                                + SKIPPED_VIEWS,
+                        survey));
     }
 
-    private static Plan plan(Committee orderers, List<Report> reports, LongFunction<Plan> withFewWhole) {
+    private static Optional<Plan> refusal(Committee orderers, List<Report> reports) {
         List<NodeId> reported = reports.stream().map(Report::node).sorted().toList();
         if (!reported.equals(orderers.nodes())) {
-            return new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
-                    .formatted(orderers.size(), reported));
+            return Optional.of(new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
+                    .formatted(orderers.size(), reported)));
         }
         long whole = reports.stream().filter(Report::whole).count();
         if (whole >= orderers.quorum()) {
@@ -122,16 +119,14 @@ public final class JointRecovery {
                     .toList();
             String first =
                     unsafe.isEmpty() ? "" : "Run 'node fence' on %s first, or they may vote twice. ".formatted(unsafe);
-            return new Plan.Refused(
+            return Optional.of(new Plan.Refused(
                     "%d orderers are whole, which is a quorum. %sStart them all, and the others will recover unaided"
-                            .formatted(whole, first));
+                            .formatted(whole, first)));
         }
-        return whole > orderers.faults()
-                ? new Plan.FenceThrough(highestCertifiedView(reports), false, OptionalLong.empty())
-                : withFewWhole.apply(whole);
+        return Optional.empty();
     }
 
-    static long highestCertifiedView(List<Report> reports) {
+    private static long highestCertifiedView(List<Report> reports) {
         return reports.stream().mapToLong(Report::certifiedView).max().orElseThrow();
     }
 
@@ -156,15 +151,10 @@ public final class JointRecovery {
         return StampRange.on(disk).latest().isOfRecovery();
     }
 
-    /** Returns the writes after which no mark vouches for the disk, nor can an operator who could not before the recovery. */
-    public static Writes disarming(Disk disk, RandomGenerator random) {
+    /** Returns the writes after which no mark vouches for the disk. */
+    public static Writes disarming(RandomGenerator random) {
         Stamp unmarked = freshStamp(random);
-        Writes writes = new StampRange(unmarked, unmarked).putIn(new Writes());
-        return hidesLoss(disk) ? OrderingTable.LOSS.putNumber(writes, 1) : writes;
-    }
-
-    private static boolean hidesLoss(Disk disk) {
-        return isArmed(disk) && (StampRange.on(disk).latest().incarnation() & LOSS_BIT) != 0;
+        return new StampRange(unmarked, unmarked).putIn(new Writes());
     }
 
     /** Returns a stamp that no disk admits yet. Its count is zero, which that of a running orderer never is. */
@@ -175,26 +165,14 @@ public final class JointRecovery {
     /** Whether the disk has taken the plan's writes and has not been used since, while the mark is still as reported. */
     public static boolean wasCutShort(Disk disk, Stamp marked, Report reported, Plan.FenceThrough plan) {
         return marked.equals(reported.marked())
-                && StampRange.on(disk).latest().equals(stampAfter(marked, plan, hidesLoss(disk)))
+                && StampRange.on(disk).latest().equals(stampAfter(marked, plan))
                 && OrderingTable.LOSS.number(disk) == 0;
     }
 
     /** Returns a fresh stamp for the orderer's recovery. A second try after one that was cut short gets the same. */
-    public static Stamp stampAfter(Genesis genesis, Disk disk, Report reported, Plan.FenceThrough plan) {
-        if (wasCutShort(disk, reported.marked(), reported, plan)) {
-            return StampRange.on(disk).latest();
-        }
-        Report atBest = Report.of(genesis, reported.node(), disk, reported.marked(), true);
-        return stampAfter(reported.marked(), plan, hidesLoss(disk) || !(atBest.whole() || atBest.vouched()));
-    }
-
-    private static Stamp stampAfter(Stamp marked, Plan.FenceThrough plan, boolean afterLoss) {
-        LayoutWriter origin = new LayoutWriter()
-                .put(marked)
-                .i64(plan.view())
-                .i64(plan.parentView().orElse(-1));
-        long incarnation = HashDomain.LEAF.hash(origin.toArray()).word0() | Stamp.RECOVERY_BIT;
-        return new Stamp(afterLoss ? incarnation | LOSS_BIT : incarnation & ~LOSS_BIT, 0);
+    public static Stamp stampAfter(Stamp marked, Plan.FenceThrough plan) {
+        LayoutWriter origin = new LayoutWriter().put(marked).i64(plan.view());
+        return new Stamp(HashDomain.LEAF.hash(origin.toArray()).word0() | Stamp.RECOVERY_BIT, 0);
     }
 
     /**
@@ -202,17 +180,11 @@ public final class JointRecovery {
      *
      * @param fresh a stamp that no disk admits yet, to be written to the vote mark afterwards
      */
-    public static Writes writes(Genesis genesis, NodeId node, Plan.FenceThrough plan, Stamp fresh) {
+    public static Writes writes(Genesis genesis, NodeId node, Disk disk, Plan.FenceThrough plan, Stamp fresh) {
         Writes writes = DiskHeader.of(genesis, node).delete(OrderingTable.LOSS.key());
-        if (plan.parentView().isPresent()) {
-            long parentView = plan.parentView().getAsLong();
-            if (parentView > 0) {
-                // A vote at or below the fence is never sent again, so the nullification cannot be made anew.
-                writes.delete(OrderingTable.CERTIFICATES.key(parentView, Vote.toNullify(parentView)));
-            }
-            for (OrderingTable table : List.of(OrderingTable.VOTES, OrderingTable.CERTIFICATES)) {
-                writes.deleteRange(table.key(plan.view() + 1), table.key(Long.MAX_VALUE));
-            }
+        FinalitySurvey survey = plan.survey();
+        if (survey != null) {
+            ChainReset.to(survey.base(), plan.view(), disk, writes);
         }
         return new StampRange(fresh, fresh).putIn(OrderingTable.FENCE.putNumber(writes, plan.view()));
     }

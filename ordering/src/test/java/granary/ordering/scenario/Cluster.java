@@ -7,6 +7,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Layer;
@@ -18,8 +19,6 @@ import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.Message;
-import granary.protocol.message.OperatorMessage.LastFinal;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -27,7 +26,6 @@ import granary.testbed.byzantine.plan.Tactic;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimAdversary;
-import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
@@ -51,7 +49,7 @@ final class Cluster {
     private final List<Block> chain = new ArrayList<>();
     private final Map<Hash, Long> offeredMillis = new HashMap<>();
     private final Map<Hash, Long> orderedMillis = new HashMap<>();
-    private final SimClient<Follower> following;
+    private final List<ChainSegment> segments = new ArrayList<>();
     private boolean loaded;
     private long executedHeightLimit = Long.MAX_VALUE;
 
@@ -75,7 +73,7 @@ final class Cluster {
                 .map(world::scripted)
                 .toList();
         keepReportingProgress();
-        following = world.startClient(0, Follower::new);
+        world.startClient(0, Follower::new);
         awaitReady(orderers());
     }
 
@@ -119,9 +117,9 @@ final class Cluster {
         return chain;
     }
 
-    /** What the follower would answer in a survey. All orderers must be down. */
-    LastFinal lastFinal() {
-        return following.machine().follower.answer(new LastFinalRequest(0)).orElseThrow();
+    /** What the follower has verified, which stands for the executors' logs. */
+    List<ChainSegment> segments() {
+        return segments;
     }
 
     ScriptedMachine holder(int index) {
@@ -307,7 +305,10 @@ final class Cluster {
                     host,
                     ChainFollower.Pace.LIVE,
                     BlockHeader.first(world.genesis()),
-                    segment -> segment.value().blocks().forEach(Cluster.this::onFinal));
+                    segment -> {
+                        segments.add(segment.value());
+                        segment.value().blocks().forEach(Cluster.this::onFinal);
+                    });
         }
 
         @Override

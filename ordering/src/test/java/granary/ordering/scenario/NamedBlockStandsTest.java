@@ -12,6 +12,7 @@ import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -33,8 +34,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /**
- * An executor has run a block that was final only through a descendant, which three of four orderers lost with their disks.
- * The survivor holds the block. After the recovery the other three start first, and must not pass over it.
+ * The executors' logs end on a block that three of four orderers lost with their disks. After the recovery those three start
+ * first, and nothing that is left on any disk may let them pass over it.
  */
 class NamedBlockStandsTest {
     private final SimWorld world = new SimWorld(1, NetworkSize.SMALL);
@@ -124,14 +125,23 @@ class NamedBlockStandsTest {
                         Objects.requireNonNull(node.voteMark().stamp())))
                 .toList();
         var answers = new TreeMap<NodeId, LastFinal>();
-        FinalitySurvey.nodesIn(world.genesis())
-                .forEach(node -> answers.put(node, new LastFinal(0, first.height(), first.digest(), true)));
-        answers.put(NodeId.execution(0), new LastFinal(0, named.height(), named.digest(), false));
-        var plan = (Plan.FenceThrough) JointRecovery.plan(world.genesis(), reports, new FinalitySurvey(answers));
+        world.genesis()
+                .execution()
+                .nodes()
+                .forEach(node -> answers.put(node, new LastFinal(0, named.height(), named.digest(), true)));
+        Vote vote = Vote.toFinalize(1, named.digest());
+        var base = new ChainSegment(
+                List.of(named),
+                List.of(),
+                new VoteCertificate(vote, world.keys().quorum(Layer.ORDERING, vote)));
+        var plan = (Plan.FenceThrough)
+                JointRecovery.plan(world.keys().verifier(), reports, new FinalitySurvey(answers, base));
         for (Report report : reports.stream().filter(plan::changes).toList()) {
             Stamp fresh = JointRecovery.freshStamp(world.random());
             SimNode node = world.node(report.node());
-            node.disk().tamper(JointRecovery.writes(world.genesis(), node.id(), plan, fresh));
+            node.disk()
+                    .tamper(JointRecovery.writes(
+                            world.genesis(), node.id(), node.disk().inspect(), plan, fresh));
             node.voteMark().replace(fresh);
         }
     }

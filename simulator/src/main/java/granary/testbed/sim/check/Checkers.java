@@ -2,7 +2,6 @@ package granary.testbed.sim.check;
 
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.state.Attestation;
@@ -54,11 +53,6 @@ public final class Checkers {
 
     public OneChain chain() {
         return chain;
-    }
-
-    /** See {@link OrderingCheckers#onJointRecovery}. */
-    public void onJointRecovery(List<NodeId> recovered, long view) {
-        ordering.onJointRecovery(recovered, view);
     }
 
     public ReferenceExecution model() {

@@ -29,7 +29,6 @@ public final class OneChain implements Observer {
     private final List<BlockHeader> headers = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Consumer<Block>> listeners = new ArrayList<>();
-    private long servedHeight;
 
     OneChain(Genesis genesis) {
         headers.add(BlockHeader.first(genesis));
@@ -86,10 +85,8 @@ public final class OneChain implements Observer {
         }
     }
 
-    /** Takes back the final blocks above the view. No honest orderer may have served one of them to anybody. */
-    void giveUpAbove(long view) {
-        while (tip().view() > view) {
-            Violation.unless(tip().height() > servedHeight, () -> "a block that was served is given up: " + tip());
+    void giveUpAbove(long height) {
+        while (tip().height() > height) {
             headers.removeLast();
             blocks.removeLast();
         }
@@ -115,7 +112,6 @@ public final class OneChain implements Observer {
 
     private void checkServed(SimProcess from, BlockHeader header) {
         Violation.unless(has(header), () -> from + " served a block that is not final: " + header);
-        servedHeight = Math.max(servedHeight, header.height());
     }
 
     private void finalizeUpTo(Block last) {

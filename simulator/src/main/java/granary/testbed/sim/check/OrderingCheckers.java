@@ -73,17 +73,16 @@ public final class OrderingCheckers {
     }
 
     /**
-     * Tells the checkers of a joint recovery in which every orderer goes back to the view. A quorum may have voted to
-     * finalize later blocks, but no orderer may have served one as final.
+     * Tells the checkers of a recovery from the executors' logs, which end at this height. Later blocks are given up, but
+     * every orderer is still held to its earlier votes.
      */
-    public void onGoingBack(long view) {
-        chain.giveUpAbove(view);
+    public void onGoingBack(long baseHeight) {
+        chain.giveUpAbove(baseHeight);
         ordered.forgetAbove(chain.tip().height());
         reservations = new KeptReservations(genesis);
         for (long height = 1; height <= chain.tip().height(); height++) {
             reservations.onFinal(chain.block(height));
         }
-        onJointRecovery(genesis.ordering().nodes(), view);
     }
 
     private final class ServedBlocks implements Observer {
