@@ -27,6 +27,7 @@ public final class Checkers {
     private final HonestRoots roots;
     private final RightAnswers answers;
     private final RightReads reads;
+    private final NoticedForks forks;
 
     public Checkers(SimWorld world) {
         Verifier verifier = world.keys().verifier();
@@ -41,18 +42,24 @@ public final class Checkers {
         answers = new RightAnswers(verifier, chain, model, roots);
         reads = new RightReads(verifier, model, roots);
 
+        forks = new NoticedForks(world, chain);
         chain.onFinal(pieces::onFinal);
         chain.onFinal(block -> model.run(
                 block.header(),
                 block.batches().stream()
                         .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
-        List.of(pieces, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces))
+        List.of(pieces, forks, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces))
                 .forEach(world::observe);
     }
 
     public OneChain chain() {
         return chain;
+    }
+
+
+    public NoticedForks forks() {
+        return forks;
     }
 
     public ReferenceExecution model() {

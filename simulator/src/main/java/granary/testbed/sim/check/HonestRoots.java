@@ -40,6 +40,7 @@ final class HonestRoots {
     }
 
     void check(SimProcess from, Attestation attestation) {
+        chain.onAttested(from, attestation);
         long height = attestation.height();
         Attestation first = attested.putIfAbsent(height, attestation);
         if (first != null) {

@@ -10,6 +10,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage;
+import granary.protocol.state.Attestation;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
@@ -22,13 +23,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** There is one final block at each height, and no view is decided two ways. The other checkers read the chain here. */
+/**
+ * There is one final block at each height, and no view is decided two ways. The other checkers read the chain here.
+ *
+ * <p>Once a scenario {@linkplain #allowForks lets ordering fork}, a finalization decides nothing. The chain is then whatever
+ * honest executors attest, and that must still be one branch.
+ */
 public final class OneChain implements Observer {
     private final Map<Hash, Block> proposed = new HashMap<>();
     private final Map<Long, List<Vote>> certifiedByView = new HashMap<>();
     private final List<BlockHeader> headers = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Consumer<Block>> listeners = new ArrayList<>();
+    private boolean mayFork;
 
     OneChain(Genesis genesis) {
         headers.add(BlockHeader.first(genesis));
@@ -69,12 +76,45 @@ public final class OneChain implements Observer {
         }
     }
 
+    /** The blocks that are final by now stay the chain, so a fork must not put them at stake unless they are attested. */
+    public void allowForks() {
+        mayFork = true;
+    }
+
+    boolean mayFork() {
+        return mayFork;
+    }
+
+    /** Whether the two blocks lie on different branches. */
+    boolean conflict(BlockHeader one, BlockHeader other) {
+        BlockHeader lower = one.height() <= other.height() ? one : other;
+        BlockHeader higher = one.height() <= other.height() ? other : one;
+        while (higher.height() > lower.height() + 1) {
+            higher = proposedBlock(higher.parent()).header();
+        }
+        return !higher.equals(lower) && !higher.follows(lower);
+    }
+
+    void onAttested(SimProcess honest, Attestation attestation) {
+        if (mayFork && attestation.height() > 0) {
+            Block block = proposedBlock(attestation.block());
+            Violation.unless(
+                    has(block.header()) || !conflict(block.header(), tip()),
+                    () -> "two branches are attested: " + honest + " vouches for " + block.header() + " beside "
+                            + tip());
+            finalizeUpTo(block);
+        }
+    }
+
     /** For a block that a test has made, and that no process may ever send as a proposal. */
     public void addProposed(Block block) {
         proposed.putIfAbsent(block.digest(), block);
     }
 
     void onQuorum(Vote vote) {
+        if (mayFork) {
+            return;
+        }
         List<Vote> certified = certifiedByView.computeIfAbsent(vote.view(), _ -> new ArrayList<>());
         for (Vote other : certified) {
             Violation.unless(!vote.conflictsWith(other), () -> "a quorum voted both " + vote + " and " + other);
@@ -111,7 +151,7 @@ public final class OneChain implements Observer {
     }
 
     private void checkServed(SimProcess from, BlockHeader header) {
-        Violation.unless(has(header), () -> from + " served a block that is not final: " + header);
+        Violation.unless(mayFork || has(header), () -> from + " served a block that is not final: " + header);
     }
 
     private void finalizeUpTo(Block last) {

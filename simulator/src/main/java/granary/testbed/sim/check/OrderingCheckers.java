@@ -42,7 +42,11 @@ public final class OrderingCheckers {
         votes.onVote(honestVotes::onVote);
         votes.onQuorum(chain::onQuorum);
         chain.onFinal(ordered::onFinal);
-        chain.onFinal(block -> reservations.onFinal(block));
+        chain.onFinal(block -> {
+            if (!chain.mayFork()) {
+                reservations.onFinal(block);
+            }
+        });
 
         // Those that gather facts come before those that judge by them.
         List.of(disks, chain, votes, new ServedBlocks(), pastLies, blame).forEach(world::observe);

@@ -135,6 +135,11 @@ final class ChaosContext {
         });
     }
 
+    /** Begins another storm after {@link #end}. */
+    void resume() {
+        over = false;
+    }
+
     void end() {
         over = true;
         repairs.forEach(Runnable::run);

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /**
  * One seed's run: a period of random faults, and then a quiet period in which the ledger must finish all that it was
- * given.
+ * given. One run in three ends in a {@link ForkStorm}.
  */
 public final class ChaosRun {
     /** For each step of the recovery. That is three times the longest in 600 seeds. */
@@ -57,6 +57,7 @@ public final class ChaosRun {
 
     private final Optional<TradeWorkload> trading;
     private final boolean hasSubtleLiars;
+    private final List<Runnable> revivals = new ArrayList<>();
 
     /** What members do. A seed tells another story with each. */
     public enum WorkloadKind {
@@ -103,7 +104,11 @@ public final class ChaosRun {
         Throwable failure = null;
         try {
             rage();
-            recover(breakForGood());
+            long savedHeight = recover(breakForGood());
+            if (world.random().nextInt(3) == 0) {
+                revivals.forEach(Runnable::run);
+                new ForkStorm(chaos, savedHeight).run();
+            }
         } catch (Violation | RuntimeException e) {
             failure = e;
         }
@@ -189,11 +194,14 @@ public final class ChaosRun {
         switch (world.random().nextInt(3)) {
             case 0 -> node.crash();
             case 1 -> node.pause();
-            default -> world.links().isolate(List.of(node));
+            default -> revivals.add(world.links().isolate(List.of(node))::lift);
         }
+        revivals.add(node::resume);
+        revivals.add(node::start);
     }
 
-    private void recover(List<SimNode> sound) {
+    /** Returns the height of a last transfer. */
+    private long recover(List<SimNode> sound) {
         if (world.random().nextInt(3) == 0) {
             chaos.record("power-loss-with-no-node-to-spare", "all sound nodes");
             sound.forEach(SimNode::cutPower);
@@ -212,6 +220,7 @@ public final class ChaosRun {
                                 .filter(node -> !holdsAll(node, last.height()))
                                 .toList() + " to hold all of height " + last.height(),
                 () -> sound.stream().allMatch(node -> holdsAll(node, last.height())));
+        return last.height();
     }
 
     /** Liars may hold a transfer up for longer than the shortened window, but not every transfer for ever. */

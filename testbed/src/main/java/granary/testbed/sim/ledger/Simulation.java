@@ -11,13 +11,16 @@ import granary.protocol.register.LeafRange;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.storage.StorageNode;
+import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.NodeFactory;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
 import granary.testbed.sim.check.Checkers;
+import granary.testbed.sim.check.OneChain;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -172,6 +176,29 @@ public final class Simulation {
     public Simulation awaitReady(Collection<SimNode> nodes) {
         world.pollUntil(() -> "nodes to be ready", () -> nodes.stream().allMatch(SimNode::isReady));
         return this;
+    }
+
+    /** Puts a {@link ForkingOrdering} in every orderer's seat. At least one block must be final. */
+    public ForkingOrdering takeOverOrdering(ForkingOrdering.Growth growth) {
+        world.processes().stream()
+                .filter(process -> process.isIn(Layer.ORDERING))
+                .forEach(SimProcess::crash);
+        OneChain chain = checkers.chain();
+        chain.allowForks();
+        var forking = new ForkingOrdering(
+                world.keys().verifier(),
+                vote -> world.keys().quorum(Layer.ORDERING, vote),
+                LongStream.rangeClosed(1, chain.tip().height())
+                        .mapToObj(chain::block)
+                        .toList(),
+                growth);
+        forking.onFinal(chain::addProposed);
+        for (SimNode orderer : ordering()) {
+            orderer.markFaulty();
+            orderer.wrap(_ -> (_, host, _) -> forking.seat(host));
+            orderer.start();
+        }
+        return forking;
     }
 
     public static NodeFactory honestProgram(TestGenesis keys, Layer layer, ExecutionTuning tuning) {
