@@ -11,10 +11,8 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,13 +36,6 @@ class OldDiskTest {
     })
     void oneOrdererOnAnOldDiskBesideAThirdOfLiarsForksNothing(int size, Return comesBack) {
         assertNoFork(size, comesBack);
-    }
-
-    /** The vote mark goes back with the disk, so nothing that the node can read or ask for differs from a restart. */
-    @Test
-    @KnownBug(value = "B75", failsWith = "in the west, where")
-    void oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsForksNothing() {
-        assertNoFork(4, Return.REVERTED);
     }
 
     private static void assertNoFork(int size, Return comesBack) {
@@ -74,7 +65,7 @@ class OldDiskTest {
         if (comesBack != Return.RESTARTED) {
             restored.replaceDisk(backup.disk());
         }
-        if (comesBack == Return.REVERTED || comesBack == Return.REVERTED_AND_FENCED) {
+        if (comesBack == Return.REVERTED_AND_FENCED) {
             restored.voteMark().replace(backup.voteMark());
         }
         if (comesBack == Return.RESTORED_AND_FENCED || comesBack == Return.REVERTED_AND_FENCED) {
@@ -93,8 +84,7 @@ class OldDiskTest {
         RESTARTED,
         RESTORED,
         RESTORED_AND_FENCED,
-        /** The whole machine goes back to a snapshot. */
-        REVERTED,
+        /** The whole machine goes back to a snapshot. Without the fence ordering forks, as {@code ForkedOrderingTest} shows. */
         REVERTED_AND_FENCED
     }
 

@@ -1,8 +1,5 @@
 package granary.testbed.byzantine.ordering;
 
-import java.util.function.Consumer;
-import granary.protocol.message.ChainMessage.Ancestors;
-import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder;
@@ -19,6 +16,8 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.ChainMessage.Ancestors;
+import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Tip;
@@ -41,6 +40,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -72,15 +74,17 @@ public final class ForkingOrdering {
         private final NavigableMap<Long, Block> blocks;
         private final Set<Hash> ordered = new HashSet<>();
         private final Growth growth;
+        private final AtomicInteger orderedBatches = new AtomicInteger();
 
         private Branch(SortedMap<Long, Block> inherited, Growth growth) {
             this.growth = growth;
-            blocks = new TreeMap<>(inherited);
+            blocks = new ConcurrentSkipListMap<>(inherited);
             blocks.values().forEach(block -> block.batches().forEach(batch -> ordered.add(batch.id())));
         }
 
+        /** The batches that it has ordered since it began. Any thread may ask this, and for the tip. */
         public int orderedBatches() {
-            return ordered.size();
+            return orderedBatches.get();
         }
 
         public BlockHeader tip() {
@@ -161,6 +165,7 @@ public final class ForkingOrdering {
                     && branch.growth.orders().test(header)
                     && certificate.add(batch.signed(), batch.parts().values())) {
                 branch.ordered.add(header.id());
+                branch.orderedBatches.incrementAndGet();
                 weight += header.weight();
             }
         }
@@ -178,7 +183,8 @@ public final class ForkingOrdering {
     }
 
     private ChainSegment segmentOf(List<Block> blocks) {
-        return new ChainSegment(blocks, List.of(), finalizationOf(blocks.getLast().header()));
+        return new ChainSegment(
+                blocks, List.of(), finalizationOf(blocks.getLast().header()));
     }
 
     private Branch shownTo(Peer follower) {
@@ -217,10 +223,11 @@ public final class ForkingOrdering {
                     host.network().send(sender, new Tip(nonce, tip, finalizationOf(tip), null));
                 }
                 case AncestorsRequest(long fromHeight, long throughHeight) -> {
-                    List<Block> some = shownTo(sender).blocks.headMap(throughHeight, true).descendingMap().values().stream()
-                            .limit(SEGMENT_BLOCKS)
-                            .filter(block -> block.height() >= fromHeight)
-                            .toList();
+                    List<Block> some =
+                            shownTo(sender).blocks.headMap(throughHeight, true).descendingMap().values().stream()
+                                    .limit(SEGMENT_BLOCKS)
+                                    .filter(block -> block.height() >= fromHeight)
+                                    .toList();
                     if (!some.isEmpty()) {
                         host.network().send(sender, new Ancestors(segmentOf(some.reversed())));
                     }
@@ -249,7 +256,7 @@ public final class ForkingOrdering {
                     .limit(SEGMENT_BLOCKS)
                     .toList();
             if (!some.isEmpty()) {
-host.network().send(follower, new Blocks(segmentOf(some)));
+                host.network().send(follower, new Blocks(segmentOf(some)));
             }
             return !some.isEmpty();
         }

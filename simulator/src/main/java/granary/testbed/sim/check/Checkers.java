@@ -57,7 +57,6 @@ public final class Checkers {
         return chain;
     }
 
-
     public NoticedForks forks() {
         return forks;
     }

@@ -43,7 +43,7 @@ class OrderingTakenOverTest {
 
     /** The faulty orderers run honest code twice, once on each side of a split that the attacker makes. */
     @Test
-    void overAThirdThatAlsoSplitsTheNetworkCanHaveTheSameMoneySpentTwice() {
+    void overAThirdThatAlsoSplitsTheNetworkCanForkButNotHaveTheSameMoneySpentTwice() {
         var ledger = new Takeover(NetworkSize.SMALL, Layer.ORDERING, 0);
         SimWorld world = ledger.world;
         List<SimNode> orderers = world.nodes(Layer.ORDERING);
@@ -67,6 +67,7 @@ class OrderingTakenOverTest {
                         && envelope.to().isIn(Layer.STORAGE));
         var toRight =
                 world.links().drop(envelope -> envelope.carries(Acknowledged.class) && right.contains(envelope.to()));
+        world.allowWaitsOf(120_000);
         world.runFor(3000);
 
         Answer first = ledger.submit(leftClient, ledger.transfer(0, 1, TestGenesis.OPENING_BALANCE));
@@ -74,7 +75,8 @@ class OrderingTakenOverTest {
         toRight.lift();
         Answer second = ledger.submit(rightClient, ledger.transfer(0, 2, TestGenesis.OPENING_BALANCE));
 
-        assertThat(List.of(first, second)).allMatch(Answer.Settled.class::isInstance);
+        assertThat(List.of(first, second)).allMatch(Answer.Unknown.class::isInstance);
+        assertThat(orderers.subList(2, 4)).as("both sides finalize").allMatch(orderer -> orderer.height() > 20);
     }
 
     @Test

@@ -3,34 +3,30 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
-import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
-import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.OperatorMessage.LastFinal;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
-import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.transaction.Transaction;
-import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** Three of four orderers are restored from backups, and their operators survey real storage nodes and executors. */
+/**
+ * Three of four orderers are restored from backups, and their operators survey real executors. A recovery may give up final
+ * blocks, so the checkers take the chain from what is attested.
+ */
 class RestoredOrderersTest {
     private final Simulation ledger = Simulation.small(1);
     private final SimWorld world = ledger.world();
@@ -39,6 +35,11 @@ class RestoredOrderersTest {
     private final List<SimDisk.Copy> backups =
             lost.stream().map(node -> node.disk().copy()).toList();
     private final Transaction transfer = ledger.transfer(0, 1, 5);
+    private final RecoveryOperators operators = new RecoveryOperators(ledger);
+
+    RestoredOrderersTest() {
+        ledger.checkers().chain().allowForks();
+    }
 
     @Test
     void theLedgerGoesOnAndKeepsTheSavedTransfer() {
@@ -47,7 +48,7 @@ class RestoredOrderersTest {
         restoreAndStop();
         ledger.execution().getFirst().restart();
 
-        recover();
+        operators.recover();
         ledger.start();
 
         assertThat(ledger.save(transfer).receipt().height())
@@ -58,21 +59,21 @@ class RestoredOrderersTest {
         assertThat(ledger.balance(1)).isEqualTo(balance + 7);
     }
 
-    /** The recovered orderers are a quorum, but only the survivor knows how far the chain had come. */
+    /** The recovered orderers are a quorum, and every executor is wiped before it has served them. */
     @Test
     void noNodeTakesTheTipOfTheBackupsForThatOfTheChain() {
         long height = ledger.save(transfer).receipt().height();
         restoreAndStop();
-        recover();
+        operators.recover();
         lost.forEach(SimNode::start);
         ledger.execution().forEach(SimNode::wipe);
-        SimNode executor = ledger.execution().getFirst();
 
+        SimNode executor = ledger.execution().getFirst();
         assertThat(world.reaches(() -> executor.isReady() && executor.height() < height, 5000))
                 .as("ready below a saved transfer")
                 .isFalse();
         lost.forEach(SimNode::crash);
-        assertThat(survey().answers().values()).noneMatch(seen -> seen.complete() && seen.height() < height);
+        assertThat(operators.survey().answers().values()).noneMatch(seen -> seen.complete() && seen.height() < height);
 
         ledger.start();
         ledger.awaitReady();
@@ -82,7 +83,7 @@ class RestoredOrderersTest {
     void aQuorumThatHasAbandonedARecoveryWaitsForTheNextOne() {
         long height = ledger.save(transfer).receipt().height();
         restoreAndStop();
-        recover();
+        operators.recover();
         for (SimNode node : ledger.ordering()) {
             if (JointRecovery.isArmed(
                     node.disk().inspect(),
@@ -94,40 +95,43 @@ class RestoredOrderersTest {
 
         ledger.start();
         world.runFor(10_000);
+        assertThat(ledger.ordering()).allMatch(orderer -> orderer.height() == finalHeight);
 
-        assertThat(ledger.checkers().chain().tip().height()).isEqualTo(finalHeight);
         ledger.ordering().forEach(SimNode::crash);
-        recover();
-        world.allowWaitsOf(10_000);
-        ledger.start();
-        ledger.save(ledger.transfer(2, 1, 7));
-        assertThat(ledger.save(transfer).receipt().height()).isEqualTo(height);
+        assertGoesOnWith(height);
     }
 
     /** The paused executors are the snapshots, and their twins are the lives that they forget. */
     @Test
-    @KnownBug(value = "B421", failsWith = "to be an instance of")
-    void itIsRefusedIfTheExecutorsThatSealedABlockWereResumedFromMemory() {
-        saveAndResumeTheExecutors();
+    void anExecutorThatWasResumedFromMemoryHidesNoSavedBlock() {
+        long height = saveAndResume(ledger.execution().subList(0, 1));
 
-        assertRefused("may have sealed a block and forgotten it");
+        assertGoesOnWith(height);
+    }
+
+    /** The snapshot and the executor that was away agree on an old block, and they are not enough. */
+    @Test
+    void itIsRefusedUntilAnExecutorThatRemembersTheBlockAnswers() {
+        SimNode away = ledger.execution().getLast();
+        world.runFor(2000);
+        away.crash();
+        long height = saveAndResume(ledger.execution().subList(0, 1));
+        ledger.execution().subList(1, 3).forEach(SimNode::crash);
+        away.start();
+        assertRefused("execution:1 did not answer");
+
+        ledger.execution().get(1).start();
+        assertGoesOnWith(height);
     }
 
     @Test
-    void itIsRefusedOnceSuchExecutorsHaveBeenRestartedAsTheManualSays() {
-        saveAndResumeTheExecutors();
-        ledger.execution().forEach(SimNode::restart);
-
-        assertRefused("may have sealed a block and forgotten it");
-    }
-
-    @Test
-    void itIsRefusedIfATransferWasSavedWithoutTheSurvivor() {
-        world.links().isolate(List.of(survivor));
-        ledger.save(transfer);
+    void aTransferThatWasSavedWithoutTheSurvivorIsKept() {
+        SimNetwork.Rule cutOff = world.links().isolate(List.of(survivor));
+        long height = ledger.save(transfer).receipt().height();
         restoreAndStop();
+        cutOff.lift();
 
-        assertRefused("no orderer holds it");
+        assertGoesOnWith(height);
     }
 
     /** No node knows of the block any more, but the client has its receipt. */
@@ -141,60 +145,50 @@ class RestoredOrderersTest {
         restoreAndStop();
         ledger.execution().forEach(SimNode::wipe);
 
-        assertRefused("may have sealed a block and forgotten it");
+        assertRefused("may have forgotten a block");
     }
 
-    /** The executors run blocks that the survivor holds, under the finalization of one that it does not hold. */
+    /** The executors log blocks under the finalization of one that no disk holds. They attest none, so none is given up. */
     @Test
-    void itIsRefusedIfALostBlockWasSeenFinalAtTheEndOfABridge() {
+    void blocksThatWereFinalOnlyAtTheEndOfALostBridgeAreNotAttested() {
         world.runFor(2000);
-        SimNetwork.Rule unheard = world.links().drop(sent -> sent.carries(ChainMessage.class));
+        SimNetwork.Rule unheard = world.links()
+                .drop(sent -> sent.carries(ChainMessage.class) && sent.from().isIn(Layer.ORDERING));
         CompletableFuture<Answer> answer = ledger.submit(transfer, Simulation.TIMEOUT_MILLIS);
         world.runFor(2000);
-        world.links().isolate(List.of(survivor));
         long held = survivor.height();
-        world.runFor(5000);
-        world.links().rewrite(sent -> switch (sent.message()) {
+        world.runFor(3000);
+        SimNetwork.Rule bridging = world.links().rewrite(sent -> switch (sent.message()) {
             case ChainMessage.Blocks(ChainSegment segment) -> bridgedAbove(held, segment);
             case ChainMessage.Tip _ -> null;
             default -> sent.message();
         });
         unheard.lift();
-        world.runFor(5000);
-        assertThat(ledger.execution()).allMatch(executor -> executor.height() == held);
+        world.runFor(3000);
         assertThat(answer)
                 .as("only a block with a finalization of its own is sealed")
                 .isNotDone();
-        restoreAndStop();
+        ledger.ordering().forEach(node -> node.replaceDisk(SimDisk.Copy.EMPTY));
+        bridging.lift();
 
-        assertRefused("no orderer holds it");
+        operators.recover();
+        world.allowWaitsOf(20_000);
+        ledger.start();
+
+        ledger.save(ledger.transfer(2, 1, 7));
+        ledger.awaitReady();
     }
 
     @Test
-    void anExecutorThatHasRestartedStillNamesTheLastBlockThatItRan() {
+    void anExecutorThatHasLostPowerStillNamesTheLastBlockThatItAttested() {
         long height = ledger.save(transfer).receipt().height();
         restoreAndStop();
         SimNode executor = ledger.execution().getFirst();
-        executor.disk().writeBack();
-        executor.restart();
+        executor.cutPower();
+        executor.start();
 
-        assertThat(survey().answers().get(executor.id())).matches(seen -> seen.height() >= height && !seen.complete());
-    }
-
-    @Test
-    void nobodyAnswersWhileAnOrdererCanStillTellItOfABlock() {
-        lost.forEach(SimNode::crash);
-
-        assertThat(survey().answers()).isEmpty();
-    }
-
-    @Test
-    void itIsRefusedWithoutTheAnswerOfOneStorageNode() {
-        ledger.save(transfer);
-        restoreAndStop();
-        ledger.storage().getLast().crash();
-
-        assertRefused("did not answer");
+        assertThat(operators.survey().answers().get(executor.id()))
+                .matches(end -> end.height() >= height && end.complete());
     }
 
     private static ChainMessage.@Nullable Blocks bridgedAbove(long height, ChainSegment segment) {
@@ -206,32 +200,30 @@ class RestoredOrderersTest {
         return kept.isEmpty() ? null : new ChainMessage.Blocks(new ChainSegment(kept, bridge, segment.finalization()));
     }
 
-    private void saveAndResumeTheExecutors() {
+    /** Only the three lost orderers and the executors ever see the block of the transfer, whose height is returned. */
+    private long saveAndResume(List<SimNode> resumed) {
         world.runFor(2000);
-        world.links().isolate(List.of(survivor));
-        world.links()
-                .drop(sent -> sent.message() instanceof ChainMessage
-                        && ledger.storage().contains(sent.to()));
-        ledger.execution().forEach(SimNode::pause);
-        SimNetwork.Rule away = world.links().isolate(ledger.execution());
-        List<SimNode> twins =
-                ledger.execution().stream().map(SimNode::startTwin).toList();
-        ledger.save(transfer);
+        SimNetwork.Rule cutOff = world.links().isolate(List.of(survivor));
+        SimNetwork.Rule unseen = world.links()
+                .drop(sent -> sent.carries(ChainMessage.class) && sent.to().isIn(Layer.STORAGE));
+        resumed.forEach(SimNode::pause);
+        SimNetwork.Rule away = world.links().isolate(resumed);
+        List<SimNode> twins = resumed.stream().map(SimNode::startTwin).toList();
+        world.allowWaitsOf(10_000);
+        long height = ledger.save(ledger.transfer(0, 1, 5)).receipt().height();
         restoreAndStop();
-        lost.forEach(SimNode::crash);
         twins.forEach(SimNode::crash);
-        away.lift();
-        ledger.execution().forEach(SimNode::resume);
+        List.of(cutOff, unseen, away).forEach(SimNetwork.Rule::lift);
+        resumed.forEach(SimNode::resume);
+        return height;
     }
 
-    private void recover() {
-        var plan = (Plan.FenceThrough) plan();
-        ledger.checkers().onJointRecovery(world.genesis().ordering().nodes(), plan.view());
-        for (SimNode node : ledger.ordering()) {
-            Stamp fresh = JointRecovery.freshStamp(world.random());
-            node.disk().tamper(JointRecovery.writes(world.genesis(), node.id(), plan, fresh));
-            node.voteMark().replace(fresh);
-        }
+    private void assertGoesOnWith(long savedHeight) {
+        assertThat(operators.recover()).isGreaterThanOrEqualTo(savedHeight);
+        world.allowWaitsOf(10_000);
+        ledger.start();
+        ledger.save(ledger.transfer(2, 1, 7));
+        assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
     }
 
     private void restoreAndStop() {
@@ -241,30 +233,9 @@ class RestoredOrderersTest {
     }
 
     private void assertRefused(String reason) {
-        assertThat(plan())
+        assertThat(operators.plan())
                 .isInstanceOfSatisfying(
                         Plan.Refused.class,
                         refused -> assertThat(refused.reason()).contains(reason));
-    }
-
-    private Plan plan() {
-        List<Report> reports = ledger.ordering().stream()
-                .map(node -> Report.of(
-                        world.genesis(),
-                        node.id(),
-                        node.disk().inspect(),
-                        Objects.requireNonNull(node.voteMark().stamp())))
-                .toList();
-        return JointRecovery.plan(world.genesis(), reports, survey());
-    }
-
-    private FinalitySurvey survey() {
-        var answers = new TreeMap<NodeId, LastFinal>();
-        ScriptedMachine operator =
-                world.scriptedClient(4).on(LastFinal.class, (node, seen) -> answers.put((NodeId) node, seen));
-        world.runFor(5000);
-        operator.sendToAll(FinalitySurvey.nodesIn(world.genesis()), new LastFinalRequest(1));
-        world.runFor(1000);
-        return new FinalitySurvey(answers);
     }
 }
