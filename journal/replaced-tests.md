@@ -1020,3 +1020,20 @@ A second reader agreed that the old check was wrong, and found a first replaceme
 
 Two assertions of `MixedRestoreTest` follow the message of [B683](bugs/B683-one-run-advised-among-several.md). One named a phrase, and now names the rival run and its count. The other named a run, and now its count too.
 A second reader found the first **stricter**, and the second **as strict** for the new behaviour. It no longer guards the ranking of B682, since the right run is listed either way.
+
+## The echo and recovery from the logs
+
+These await a second reader.
+
+| Was | Now |
+|---|---|
+| `OldDiskTest.oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsForksNothing` (B75, marked) | `ForkedOrderingTest.oneOrdererOnASnapshot…SavesNoRivalTransfer`: the same fork under a whole ledger, also with 31 orderers |
+| `ResumedMemoryTest.itIsNotReadyEvenBeforeItHasNoticedAnything` (B181, marked) | `itIsNeverIntactThroughABlockWhosePieceItForgot`, for the claim that `ready` now makes |
+| `RestoredOrderersTest.itIsRefusedIfTheExecutorsThatSealedABlockWereResumedFromMemory` (B421, marked), and its control with restarts | Two cases with f resumed executors. All of them at once is beyond the fault model |
+| `RestoreFromBackupsTest.orderingGoesOnOnce…AndTheExecutorsHaveRestarted` (B40, marked), whose executors were a flag | `AllOrderersWipedTest`, in which real executors lose power |
+| The cases of those two classes that expected a refusal because no orderer held a block, also at the end of a bridge | They must now recover, and keep all that was attested. The sweep allows no refusal. Recoveries get 10 s where they had 2 s or were refused |
+| The cases on vouching in `RestoreFromBackupsTest`, `InterruptedRecoveryTest`, `RestoredFolderReportTest` and `CeremonyIT`; `nobodyAnswersWhileAnOrdererCanStillTellItOfABlock`; `itIsRefusedWithoutTheAnswerOfOneStorageNode` | Deleted with the option and the rules that they tested |
+| `NamedBlockStandsTest`, whose block was final only through a lost descendant | The same four disks, with that block as the base |
+| `OrderingTakenOverTest.overAThird…CanHaveTheSameMoneySpentTwice` | The same attack, in which neither transfer may be saved |
+| `HistoryCheckerTest.savedWithOneNodeTooFew` and the campaign's `no-quorum-execution`, with nine executors away | Five away |
+| `OneChain`'s rule that a recovery gives up no block that was served | It gives up none that was attested, and orderers are held to their earlier votes |

@@ -1,6 +1,12 @@
-# B181: a storage node that is resumed from memory says `ready` until its links break (open for an instant answer)
+# B181: a storage node that is resumed from memory says `ready` until its links break
 
 Found by a developer or a reviewer during the fixes. Which of them was not recorded.
+
+**Fixed by making `ready` name its height.** No instant answer can cover all that a node has signed, as the two runs below show. So `ready` now claims only that the node is intact through one block: `intact_height` in `status`,
+the sentence of `/ready`, and `granary_intact_height`. That is true in both runs, since the forgotten batch can only be in a later block, and a holder that follows such a block is not `ready` until it has rebuilt the piece.
+The node's behaviour is unchanged, and wiping a storage node still calls for `status --confirm`. `ResumedMemoryTest.itIsNeverIntactThroughABlockWhosePieceItForgot` replaces the marked test.
+
+The rest of this page describes the state before that.
 
 ## How it showed
 

@@ -1,6 +1,11 @@
-# B40. Restoring more than a third of the orderers halted ordering for ever (open if a block may be on no disk)
+# B40. Restoring more than a third of the orderers halted ordering for ever
 
 Found by the reviewers who listed the bugs of `c6cf5506`.
+
+**Fixed by [recovery from the executors' logs](../recovery-from-logs.md).** Executors sync each block before any of them attests it, so no orderer's disk is needed, and their restarts no longer matter.
+`RestoreFromBackupsTest.orderingGoesOnOnceEveryCopyOfAFinalBlockIsLost` passes, and so do `AllOrderersWipedTest` and `OrderingFailuresIT`. Steps 5 to 7 below, and `--never-restored`, are gone.
+
+The rest of this page describes the state before that.
 
 ## How it showed
 

@@ -1,6 +1,11 @@
-# B421: an executor that was resumed from memory passes for caught up in a survey (open)
+# B421: an executor that was resumed from memory passes for caught up in a survey
 
 Found by a reviewer who was trying to break an earlier fix.
+
+**It now takes five executors that lie or forget,** which is more than the layer survives. [The survey](../recovery-from-logs.md) needs nine logs that end on one block, and nine synced every attested block, so five are in both sets.
+The marked test resumed every executor, which no rule can survive. `RestoredOrderersTest.anExecutorThatWasResumedFromMemoryHidesNoSavedBlock` and `itIsRefusedUntilAnExecutorThatRemembersTheBlockAnswers` replace it with f of them.
+
+The rest of this page describes the state before that.
 
 ## How it showed
 

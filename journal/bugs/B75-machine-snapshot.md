@@ -1,6 +1,12 @@
-# B75. An orderer whose whole machine goes back to a snapshot may vote twice (open)
+# B75. An orderer whose whole machine goes back to a snapshot may vote twice
 
 Found by a developer, while fixing another bug.
+
+**Its harm is removed by the echo.** The proof below stands: ordering can still fork. But executors attest a block only once n−f of them have synced it, so at most one branch is saved, and holders delete only under a seal.
+[`SECURITY.md`](../../SECURITY.md#a-restored-machine) says what is left. The marked test asked the orderers for what the proof rules out. Its replacement,
+`ForkedOrderingTest.oneOrdererOnASnapshotOfItsWholeMachineBesideAThirdOfLiarsSavesNoRivalTransfer`, makes the same fork under a whole ledger. Without the echo it fails with two attested branches.
+
+The rest of this page describes the state before that.
 
 ## How it showed
 

@@ -44,7 +44,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B37](B37-partly-suspended-lane.md) | A partly suspended lane stranded its member | fixed |
 | [B38](B38-reads-behind-a-backlog.md) | A backlog's results were fetched many times over, and reads timed out behind them | fixed |
 | [B39](B39-slow-network.md) | Nothing was saved once messages took two seconds | fixed |
-| [B40](B40-restore-from-backups.md) | Restoring more than a third of the orderers halted ordering for ever (open if a block may be on no disk) | open, wholly or in part |
+| [B40](B40-restore-from-backups.md) | Restoring more than a third of the orderers halted ordering for ever | fixed |
 | [B41](B41-slow-certificate.md) | A stranger froze a node with a certificate that is slow to parse | fixed |
 | [B42](B42-relayed-handshake.md) | One faulty node relayed handshakes, locked a member out and cut honest links | fixed |
 | [B43](B43-half-closed-links.md) | Members that hung up full connections froze a node | fixed |
@@ -70,7 +70,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B63](B63-documented-limits.md) | The page of formats gave other limits for a certificate than the code | fixed |
 | [B64](B64-fast-clocks-end-holds.md) | Orderers that shared a fast clock ended holds early | fixed |
 | [B70](B70-new-journal-of-files-on-a-bare-mount-point.md) | A running gateway made a new journal of bank files while its disk was away | fixed |
-| [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice (open) | open, wholly or in part |
+| [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice | its harm is fixed |
 | [B76](B76-unsent-vote-resent.md) | A fenced orderer sent a stored vote that contradicted one that it had sent | fixed |
 | [B80](B80-memory-for-each-view.md) | An orderer's memory grew with the views since the last finalization | fixed |
 | [B85](B85-snapshot-of-a-payers-disk.md) | A payer on a snapshot can sign again what the feeds have not shown it | open, wholly or in part |
@@ -100,7 +100,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B170](B170-forgotten-key-with-its-own-id.md) | A forgotten key whose caller chose the id could pay again under another id | fixed |
 | [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
 | [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
-| [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break (open for an instant answer) | open, wholly or in part |
+| [B181](B181-ready-before-links-break.md) | A storage node that is resumed from memory says `ready` until its links break | fixed |
 | [B185](B185-busy-readers-blamed.md) | A member whose honest processes read at once was said to misbehave | fixed |
 | [B190](B190-abandoned-recovery-beside-a-quorum.md) | After an abandoned recovery, the command advised starting an orderer that was fenced too low | fixed |
 | [B195](B195-chance-id-passes-for-a-run.md) | `pay` took an ordinary transfer for a run that it had forgotten | fixed |
@@ -160,7 +160,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B404](B404-runs-read-again.md) | Lying leaders could have a run of nullified views read from disk again and again | fixed |
 | [B405](B405-fast-clock-hides-outcomes.md) | A fast clock let liars hide an outcome for most of a minute | fixed |
 | [B420](B420-recovered-orderers-name-an-old-tip.md) | After a joint recovery, a quorum of orderers named the tip of their backups | fixed |
-| [B421](B421-resumed-executor-in-a-survey.md) | An executor that was resumed from memory passes for caught up in a survey (open) | **open** |
+| [B421](B421-resumed-executor-in-a-survey.md) | An executor that was resumed from memory passes for caught up in a survey | fixed within the fault model |
 | [B422](B422-disk-from-before-a-recovery.md) | An orderer's disk from before a recovery served a rival final block | fixed |
 | [B430](B430-slow-checks-did-not-stretch-the-deadline.md) | Slow checks of signatures no longer stretched the deadline | fixed |
 | [B431](B431-dropped-read-never-asked-again.md) | A read that every executor had dropped was not asked again in time | fixed |
