@@ -60,10 +60,6 @@ final class ChainTipQuery {
         return view >= viewAtStart;
     }
 
-    boolean isChecking() {
-        return !checking.isEmpty();
-    }
-
     void askUntilQuorumAnswers() {
         if (!hasQuorum()) {
             orderers.nodes().stream()

@@ -40,13 +40,13 @@ public sealed interface OperatorMessage extends Message {
     /** The records above that height and up to the seal's, in rising order: as many of the newest as are in memory. */
     record Records(long request, Seal seal, List<ProvenBlock> blocks) implements OperatorMessage {}
 
-    /** Asks a storage node or an executor how far it has seen the chain. It answers only while no orderer can tell it more. */
+    /** Asks an executor where its block log ends. */
     record LastFinalRequest(long request) implements OperatorMessage {}
 
     /**
-     * The highest block that the node knows to be final.
+     * The last block that the executor has synced and may have echoed.
      *
-     * @param complete whether that also covers every block that it saw before it last started
+     * @param complete whether its log is intact, and so cannot lack a block that it once echoed
      */
     record LastFinal(long request, long height, Hash block, boolean complete) implements OperatorMessage {}
 

@@ -65,9 +65,7 @@ public final class RetentionTracker {
     }
 
     public void start() {
-        if (pieceStore.followed().height() > 0) {
-            follower.ifStartWasGivenUp(this::leaveGivenUpChain);
-        }
+        follower.ifReplaced(this::leaveGivenUpChain);
         follower.start();
         reviewUntilAtTip();
     }
@@ -143,7 +141,6 @@ public final class RetentionTracker {
             noteMissing(lacking, writes);
         }
         hasFollowed = true;
-        follower.ifStartWasGivenUp(this::leaveGivenUpChain);
         unwrittenSegments++;
         disk.write(writes, () -> {
             unwrittenSegments--;

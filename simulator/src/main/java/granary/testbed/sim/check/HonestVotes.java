@@ -46,7 +46,7 @@ final class HonestVotes {
     private boolean isSynced(SimNode voter, Signed<Vote> vote) {
         byte[] signature = vote.signature().bytes();
         return disks.isSyncedButForUnreadRot(voter, signature)
-                || (vote.statement().view() <= chain.tip().view() && disks.wasSynced(voter, signature));
+                || (vote.statement().view() <= chain.finalizedView() && disks.wasSynced(voter, signature));
     }
 
     void onVote(SimProcess firstSender, Signed<Vote> signed) {

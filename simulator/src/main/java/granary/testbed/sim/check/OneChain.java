@@ -35,6 +35,7 @@ public final class OneChain implements Observer {
     private final List<BlockHeader> headers = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Consumer<Block>> listeners = new ArrayList<>();
+    private long finalizedView;
     private boolean mayFork;
 
     OneChain(Genesis genesis) {
@@ -111,7 +112,15 @@ public final class OneChain implements Observer {
         proposed.putIfAbsent(block.digest(), block);
     }
 
+    /** The highest view that a quorum has voted to finalize, on any branch. */
+    long finalizedView() {
+        return finalizedView;
+    }
+
     void onQuorum(Vote vote) {
+        if (vote.choice() == Vote.Choice.FINALIZE) {
+            finalizedView = Math.max(finalizedView, vote.view());
+        }
         if (mayFork) {
             return;
         }

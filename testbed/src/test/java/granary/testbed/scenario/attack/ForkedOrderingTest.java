@@ -50,7 +50,11 @@ class ForkedOrderingTest {
         apart.lift();
         ledger.world().runFor(5000);
 
-        assertThat(answers).filteredOn(Answer.Settled.class::isInstance).hasSize(saved);
+        assertThat(answers)
+                .as(() -> answers + " " + first.orderedBatches() + "\n"
+                        + ledger.world().describeNodes())
+                .filteredOn(Answer.Settled.class::isInstance)
+                .hasSize(saved);
         assertThat(ledger.checkers().forks().demandAlarm()).isTrue();
     }
 
