@@ -44,17 +44,16 @@ class ForkedOrderingTest {
         // Otherwise executors would pass on whichever block comes first, and most forks would never reach their logs.
         SimNetwork.Rule apart = ledger.world()
                 .links()
-                .drop(sent -> sent.from().isIn(Layer.EXECUTION) && sent.carries(ChainMessage.class));
+                .drop(sent -> sent.from().isIn(Layer.EXECUTION)
+                        && sent.to().isIn(Layer.EXECUTION)
+                        && sent.carries(ChainMessage.class));
 
         List<Answer> answers = spendTwice(ledger);
         apart.lift();
         ledger.world().runFor(5000);
 
-        assertThat(answers)
-                .as(() -> answers + " " + first.orderedBatches() + "\n"
-                        + ledger.world().describeNodes())
-                .filteredOn(Answer.Settled.class::isInstance)
-                .hasSize(saved);
+        assertThat(answers).filteredOn(Answer.Settled.class::isInstance).hasSize(saved);
+
         assertThat(ledger.checkers().forks().demandAlarm()).isTrue();
     }
 
