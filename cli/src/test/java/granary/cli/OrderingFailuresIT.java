@@ -106,8 +106,8 @@ class OrderingFailuresIT {
         network.kill(executors);
         network.kill(orderers);
         for (NodeId orderer : orderers) {
-            Folders.delete(network.dataDir(orderer));
             Files.delete(NodeConfig.read(network.configFile(orderer)).files().voteMarkFile(orderer));
+            Folders.delete(network.dataDir(orderer));
         }
 
         start(executors.subList(1, 4));

@@ -28,6 +28,8 @@ class ChaosRunTest {
                         "wipe",
                         "rollback",
                         "rolling-restore",
+                        "fork-among-executors",
+                        "fork-outlived",
                         "partition",
                         "one-way-partition",
                         "twins",
