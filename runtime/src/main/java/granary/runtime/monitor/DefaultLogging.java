@@ -27,6 +27,13 @@ public final class DefaultLogging extends ContextAwareBase implements Configurat
         }
     }
 
+    /** Drops all that the classes of this package log, unless {@code GRANARY_LOG} asks for it. */
+    public static void silence(String packageName) {
+        if (LoggerFactory.getLogger(packageName) instanceof ch.qos.logback.classic.Logger logger) {
+            logger.setLevel(chosenLevelOr(Level.OFF));
+        }
+    }
+
     @Override
     public ExecutionStatus configure(LoggerContext context) {
         if (System.getProperty("logback.configurationFile") != null

@@ -2,7 +2,9 @@ package granary.testbed.commands;
 
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.execution.ExecutionNode;
 import granary.runtime.SetupException;
+import granary.runtime.monitor.DefaultLogging;
 import granary.testbed.sim.TracePrinter;
 import granary.testbed.sim.chaos.ChaosRun;
 import granary.testbed.sim.chaos.RunReport;
@@ -62,6 +64,8 @@ public final class SimCommand extends BaseCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        // Chaos runs fork ordering on purpose, and the alarms of simulated executors would look like failures.
+        DefaultLogging.silence(ExecutionNode.class.getPackageName());
         if (load != null) {
             LoadPlan plan = load.plan(seed == null ? 1 : seed);
             return load.searchSeconds == null ? measure(plan) : search(plan, load.searchSeconds, load.out);
