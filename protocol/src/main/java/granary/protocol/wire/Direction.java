@@ -50,21 +50,22 @@ public record Direction(End from, End to) {
             case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
-            case PIECE_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
+            case SEALED -> is(End.EXECUTOR, End.HOLDER);
+            case PIECE_REQUEST, SEAL_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
         };
     }
 
     private boolean carriesChain(Envelope envelope) {
         return switch (envelope.getChain().getKindCase()) {
-            case BLOCKS, HEADERS, TIP -> from == End.ORDERER;
-            case BLOCKS_REQUEST, HEADERS_REQUEST, TIP_REQUEST, KIND_NOT_SET -> true;
+            case BLOCKS, ANCESTORS, HEADERS, TIP -> from == End.ORDERER || from == End.EXECUTOR;
+            case BLOCKS_REQUEST, ANCESTORS_REQUEST, HEADERS_REQUEST, TIP_REQUEST, KIND_NOT_SET -> true;
         };
     }
 
     private boolean carriesExecution(Envelope envelope) {
         return switch (envelope.getExecution().getKindCase()) {
             case CHUNK_REQUEST, CHUNK -> is(End.EXECUTOR, End.EXECUTOR);
-            case ATTESTED, ATTESTATION_REQUEST, PROGRESS, VOIDED, KIND_NOT_SET -> true;
+            case ECHOED, ATTESTED, ATTESTATION_REQUEST, PROGRESS, VOIDED, KIND_NOT_SET -> true;
         };
     }
 

@@ -2,7 +2,6 @@ package granary.testbed.sim.check;
 
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.state.Attestation;
@@ -28,6 +27,7 @@ public final class Checkers {
     private final HonestRoots roots;
     private final RightAnswers answers;
     private final RightReads reads;
+    private final NoticedForks forks;
 
     public Checkers(SimWorld world) {
         Verifier verifier = world.keys().verifier();
@@ -42,13 +42,14 @@ public final class Checkers {
         answers = new RightAnswers(verifier, chain, model, roots);
         reads = new RightReads(verifier, model, roots);
 
+        forks = new NoticedForks(world, chain);
         chain.onFinal(pieces::onFinal);
         chain.onFinal(block -> model.run(
                 block.header(),
                 block.batches().stream()
                         .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
-        List.of(pieces, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces))
+        List.of(pieces, forks, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces))
                 .forEach(world::observe);
     }
 
@@ -56,9 +57,8 @@ public final class Checkers {
         return chain;
     }
 
-    /** See {@link OrderingCheckers#onJointRecovery}. */
-    public void onJointRecovery(List<NodeId> recovered, long view) {
-        ordering.onJointRecovery(recovered, view);
+    public NoticedForks forks() {
+        return forks;
     }
 
     public ReferenceExecution model() {

@@ -32,6 +32,8 @@ class ChaosRunTest {
                         "wipe",
                         "rollback",
                         "rolling-restore",
+                        "fork-among-executors",
+                        "fork-outlived",
                         "partition",
                         "one-way-partition",
                         "twins",
