@@ -3,26 +3,12 @@ package granary.cli;
 import static granary.cli.BankMessage.paying;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.backoffice.files.FileJournalFolder;
-import granary.backoffice.files.FilePayer;
-import granary.backoffice.files.Mandate;
-import granary.backoffice.iso20022.IbanTable;
-import granary.backoffice.iso20022.Pain001;
 import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
-import granary.cli.folder.ClientSession;
-import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
-import granary.client.interbank.RouteTable;
-import granary.gateway.GatewayConfig;
-import granary.runtime.disk.Folders;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Clock;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -119,74 +105,46 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
-    void aPaymentWhoseOutcomeIsUnknownIsNotSignedAgainForAnotherFile() throws IOException {
+    void aPaymentWhoseOutcomeIsUnknownIsPaidByOnlyOneOfItsFiles() throws IOException {
         var payment = new Payment("A", payee, "5.00");
+        String unknown = paying("unknown", payer, List.of(payment));
         String regenerated = paying("regenerated", payer, List.of(payment, new Payment("B", payee, "0.50")));
         List<String> stopped = List.of("storage:0", "storage:1");
         stopped.forEach(node -> granary(network.dir(), "node", "stop", node));
         try {
-            Reply pending = gateway.payFile("?wait=5", paying("unknown", payer, List.of(payment)))
-                    .join();
+            Reply pending = gateway.payFile("?wait=5", unknown).join();
             assertThat(pending.status()).isEqualTo(202);
             assertThat(BankMessage.of(pending.text()).statuses()).isEqualTo("PDNG PDNG");
-
-            killAndStartAgain();
 
             write(regenerated);
             assertThat(terminal.offline("pay ~/file.xml --timeout 3")
                             .json(ExitCode.UNKNOWN)
-                            .get("error")
-                            .asString())
-                    .contains("an earlier file");
+                            .get("pending")
+                            .asInt())
+                    .isEqualTo(2);
         } finally {
             stopped.forEach(node -> granary(network.dir(), "node", "start", node));
         }
+        killAndStartAgain();
 
-        assertThat(pay(regenerated).statuses()).isEqualTo("PART RJCT AM05 ACSC");
-        assertThat(pay(paying("unknown", payer, List.of(payment))).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(pay(regenerated).statuses()).isEqualTo("ACSC ACSC ACSC");
+        assertThat(pay(unknown).statuses()).isEqualTo("RJCT RJCT AM05");
         assertThat(gateway.balance(payee)).isEqualTo("5.50");
     }
 
     @Test
-    void aFileThatPutsOffAPendingPaymentDoesNotSendIt() {
-        var payment = List.of(new Payment("put-off", payee, "5.00"));
-        List<String> stopped = List.of("storage:0", "storage:1", "storage:2", "storage:3");
-        stopped.forEach(node -> granary(network.dir(), "node", "stop", node));
-        try {
-            assertThat(gateway.payFile("?wait=5", paying("now", payer, payment))
-                            .join()
-                            .status())
-                    .isEqualTo(202);
-            killAndStartAgain();
-        } finally {
-            stopped.forEach(node -> granary(network.dir(), "node", "start", node));
-        }
-        gateway.signed(TRANSFERS + "?wait=120", transfer(1, 2, "1")).ok();
-        String later = paying("later", payer, payment).replaceFirst("(<ReqdExctnDt>(<Dt>)?)\\d{4}", "$12999");
-
-        Reply undecided = gateway.payFile("?wait=6", later).join();
-
-        assertThat(gateway.balance(payee)).isEqualTo("0.00");
-        undecided.problem("unanswered");
-    }
-
-    @Test
-    void whatExpiredOrWasRefusedStaysRejectedInItsFileAndMayBePaidByAnother() {
-        var late = List.of(new Payment("late", payee, "1.00"));
+    void whatWasRefusedStaysRejectedInItsFileAndMayBePaidByAnother() {
         var dear = List.of(new Payment("dear", payee, "1500.00"));
-        payWithAClockThatIsBehind(paying("late", payer, late));
         assertThat(pay(paying("dear", payer, dear)).statuses()).isEqualTo("RJCT RJCT AM04");
         gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '5000'}".formatted(USD, payer))
                 .ok();
 
         for (int attempt = 2; attempt <= 3; attempt++) {
             String expected = attempt == 2 ? "ACSC ACSC" : "RJCT RJCT AM05";
-            assertThat(pay(paying("late", payer, late)).statuses()).isEqualTo("RJCT RJCT AB03");
             assertThat(pay(paying("dear", payer, dear)).statuses()).isEqualTo("RJCT RJCT AM04");
-            assertThat(pay(paying("late-" + attempt, payer, late)).statuses()).isEqualTo(expected);
             assertThat(pay(paying("dear-" + attempt, payer, dear)).statuses()).isEqualTo(expected);
         }
-        assertThat(gateway.balance(payee)).isEqualTo("1501.00");
+        assertThat(gateway.balance(payee)).isEqualTo("1500.00");
     }
 
     @Test
@@ -374,12 +332,12 @@ class BankFilesIT extends GatewayFixture {
                 .isEqualTo("RJCT RJCT AM05");
 
         Files.write(table, ibans.stream().map(iban -> iban + "," + successor).toList());
-        String tooDear = paying("numbered-dear", successor, List.of(new Payment("numbered", payee, "11")));
-        assertThat(pay(tooDear).statuses()).isEqualTo("RJCT RJCT AM04");
+        String bySuccessor = paying("numbered-successor", successor, List.of(new Payment("numbered", payee, "1")));
         assertThat(ibans.stream()
                         .map(iban -> pay(file.formatted(iban).replace(number, "<IBAN>" + iban + "</IBAN>"))
                                 .statuses()))
                 .containsOnly("RJCT RJCT DU04");
+        assertThat(pay(bySuccessor).statuses()).isEqualTo("RJCT RJCT DU04");
         Files.delete(table);
 
         assertThat(gateway.balance(payee)).isEqualTo("1.00");
@@ -394,70 +352,6 @@ class BankFilesIT extends GatewayFixture {
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
         Files.delete(network.dir().resolve("file.xml"));
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
-    }
-
-    @Test
-    void nothingIsPaidWhileTheJournalIsMissing() throws IOException {
-        String file = paying("kept", payer, List.of(new Payment("A", payee, "1")));
-        pay(file);
-        Path journal = GatewayConfig.of(network.dir()).fileJournal();
-        Path moved = Files.move(journal, journal.resolveSibling("moved"));
-        try {
-            gateway.payFile(WAIT, file).join().problem("journal-failed");
-            write(file);
-            assertThat(terminal.run("pay ~/file.xml").err()).contains("is missing");
-        } finally {
-            Files.move(moved, journal);
-        }
-        assertThat(gateway.balance(payee)).isEqualTo("1.00");
-    }
-
-    /** The lock file, which says that there was a journal, goes with it when a disk is unmounted. */
-    @Test
-    void aRunningGatewayMakesNoNewJournalWhileItsOwnIsAway() throws IOException {
-        String file = paying("away", payer, List.of(new Payment("A", payee, "1")));
-        pay(file);
-        Path journal = GatewayConfig.of(network.dir()).fileJournal();
-        Path lock = journal.resolveSibling(journal.getFileName() + ".lock");
-        Path movedJournal = Files.move(journal, journal.resolveSibling("away"));
-        Path movedLock = Files.move(lock, journal.resolveSibling("away.lock"));
-        try {
-            gateway.payFile(WAIT, file).join().problem("journal-failed");
-            assertThat(List.of(journal, lock)).noneMatch(Files::exists);
-        } finally {
-            Folders.delete(journal);
-            Files.move(movedJournal, journal);
-            Files.move(movedLock, lock, StandardCopyOption.REPLACE_EXISTING);
-        }
-        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
-        assertThat(gateway.balance(payee)).isEqualTo("1.00");
-    }
-
-    /** Its transactions have expired before they are sent, as they would have after a kill and a long pause. */
-    private void payWithAClockThatIsBehind(String file) {
-        GatewayConfig folder = GatewayConfig.of(network.dir());
-        try (LedgerAccess ledger = LedgerAccess.open(network.dir());
-                var session = new ClientSession(ledger, 0)) {
-            Clock behind = Clock.offset(
-                    Clock.systemUTC(),
-                    Duration.ofMillis(-ledger.genesis().timing().idWindowMillis() - 1000));
-            new FilePayer(
-                            ledger.genesis(),
-                            session.client(),
-                            ledger.wallet(),
-                            IbanTable.read(folder.ibans()),
-                            new RouteTable(List.of()),
-                            FileJournalFolder.of(
-                                    folder.fileJournal(),
-                                    folder.neverPaid(),
-                                    ledger.genesis(),
-                                    ledger.clientKey(ledger.defaultMember()),
-                                    session.client()),
-                            Mandate.UNLIMITED,
-                            behind,
-                            () -> TIMEOUT)
-                    .pay(Pain001.read(file.getBytes(StandardCharsets.UTF_8)));
-        }
     }
 
     private List<Payment> cents(int count) {

@@ -73,6 +73,11 @@ final class GatewayCaller implements AutoCloseable {
                 .join();
     }
 
+    Reply delete(String path) {
+        return send(request(path).header("Authorization", "Bearer " + token).DELETE(), "")
+                .join();
+    }
+
     /** With no token. In a body, single quotes stand for double ones. */
     Reply post(String path, Object body) {
         return send(request(path), body).join();
@@ -157,7 +162,7 @@ final class GatewayCaller implements AutoCloseable {
         return description
                 .get("paths")
                 .propertyStream()
-                .filter(path -> request.uri().getPath().matches(path.getKey().replaceAll("\\{\\w+}", "[^/]+")))
+                .filter(path -> request.uri().getRawPath().matches(path.getKey().replaceAll("\\{\\w+}", "[^/]+")))
                 .map(path -> path.getValue().get(request.method().toLowerCase(Locale.ROOT)))
                 .findFirst()
                 .orElseThrow();

@@ -1,6 +1,6 @@
 package granary.gateway;
 
-import granary.backoffice.files.FileJournalFolder;
+import granary.backoffice.files.FileLog;
 import granary.backoffice.iso20022.IbanTable;
 import granary.client.GranaryClient;
 import granary.client.journal.JournalAccess;
@@ -37,10 +37,10 @@ import granary.gateway.keys.KeyLogs;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.SetupException;
-import granary.runtime.disk.DiskFailedException;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -82,7 +82,6 @@ public final class Gateway implements AutoCloseable {
 
     private final PaymentJournal journal;
     private final JournalRecovery recovery;
-    private final FileJournalFolder files;
     private final KeyLogs keys;
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final ErrorMapper errors = new ErrorMapper();
@@ -110,9 +109,6 @@ public final class Gateway implements AutoCloseable {
                 JournalAccess.of(journal),
                 TaggedIds.ofMember(credentials.genesis(), credentials.clientKey(), "keys"),
                 InstantSource.system());
-        files = FileJournalFolder.of(
-                config.fileJournal(), config.neverPaid(), credentials.genesis(), credentials.clientKey(), client);
-        files.recovery().share();
         var services = new GatewayServices(
                 verifier,
                 runtime,
@@ -175,7 +171,7 @@ public final class Gateway implements AutoCloseable {
         Optional<TlsIdentity> tls = config.tls().map(TlsIdentity::read);
         var gateway =
                 new Gateway(config, credentials, tls, GatewayData.open(config, credentials.genesis()), maxConnections);
-        gateway.startRecovery(credentials.genesis());
+        gateway.startRecovery();
         HostAndPort listen = config.listen();
         try {
             gateway.server.start();
@@ -204,7 +200,6 @@ public final class Gateway implements AutoCloseable {
     public synchronized void close() {
         errors.beginStopping();
         recovery.close();
-        files.recovery().close();
         runtime.close();
         keys.close();
         server.stop();
@@ -224,20 +219,11 @@ public final class Gateway implements AutoCloseable {
         return server.unsafe.internalRouter.allHttpHandlers().stream().map(parsed -> parsed.endpoint);
     }
 
-    /** A journal of files that cannot be used stops only the files, whose callers are told so. */
-    private void startRecovery(Genesis genesis) {
+    private void startRecovery() {
         if (journal.memory().isRecovering()) {
             LOG.warn(RECOVERING, "idempotency keys");
         }
         recovery.start();
-        try {
-            if (FileJournalFolder.prepare(files.path(), files.neverPaid(), genesis)) {
-                LOG.warn(RECOVERING, "files");
-                files.recovery().start();
-            }
-        } catch (DiskFailedException e) {
-            LOG.error("no file can be paid: {}", e.getMessage());
-        }
     }
 
     private List<RouteGroup> routes(
@@ -257,7 +243,12 @@ public final class Gateway implements AutoCloseable {
                         credentials.wallet(),
                         credentials.routes(),
                         new RouteAllowances(InstantSource.system())),
-                new PaymentFileRoutes(services, credentials.wallet(), ibans, credentials.routes(), files),
+                new PaymentFileRoutes(
+                        services,
+                        credentials.wallet(),
+                        ibans,
+                        credentials.routes(),
+                        new FileLog(keys.of(KeyLog.FILES))),
                 new DraftRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
                 new ConsoleRoutes(services),

@@ -124,7 +124,7 @@ public record GatewayConfig(
         return new NeverPaidFile(ibans.resolveSibling("."));
     }
 
-    /** Returns the folder of the journal of ISO 20022 files, which the command line shares. */
+    /** Returns where release 0.2 kept its journal of bank files. */
     public Path fileJournal() {
         return data.resolve("files");
     }

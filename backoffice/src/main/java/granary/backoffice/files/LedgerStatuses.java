@@ -1,36 +1,58 @@
 package granary.backoffice.files;
 
+import granary.backoffice.files.FileRecord.Cancelled;
+import granary.backoffice.files.FileRecord.Declined;
+import granary.backoffice.files.FileRecord.Opened;
+import granary.backoffice.files.FileRecord.Ran;
+import granary.backoffice.files.FileRecord.Repeat;
+import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentStatus;
+import granary.backoffice.iso20022.Rejection;
 import granary.backoffice.iso20022.Rejection.Reason;
-import granary.client.answer.Answer;
 import granary.protocol.state.Outcome;
 import java.util.Optional;
 
-/** Maps the ledger's answers to ISO 20022 payment statuses and reason codes. */
+/** Maps what the ledger has recorded of a payment to an ISO 20022 status and reason code. */
 final class LedgerStatuses {
     private LedgerStatuses() {}
 
-    static PaymentStatus of(Answer answer) {
-        return switch (answer) {
-            case Answer.Settled settled -> new PaymentStatus.Settled(settled);
-            case Answer.Unknown unknown -> new PaymentStatus.Pending(unknown);
-            case Answer.Refused refused
-            when refused.outcome() == Outcome.WRONG_ASSET ->
-                rejected(
-                        answer,
-                        reasonFor(refused.outcome()),
-                        refused + ": to pay into another bank's money, add a route");
-            case Answer.Refused refused -> rejected(answer, reasonFor(refused.outcome()), refused.toString());
-            case Answer.Expired _ ->
-                rejected(answer, Reason.ABORTED_SETTLEMENT_TIMEOUT, "expired: it never ran, so send it in a new file");
-            case Answer.Invalid invalid ->
-                throw new IllegalStateException(answer.key() + " was signed here, yet "
-                        + invalid.fault().explanation());
+    static PaymentStatus of(FileRecord record, Optional<CreditTransfer> asked) {
+        return switch (record) {
+            case Ran ran when ran.settled() -> new PaymentStatus.Settled(ran.transaction(), ran.timeMillis());
+            case Ran ran ->
+                new PaymentStatus.Rejected(
+                        ran.outcome()
+                                .map(LedgerStatuses::refusal)
+                                .orElseGet(() ->
+                                        RejectionTexts.of(new Declined(Reason.ABORTED_SETTLEMENT_TIMEOUT), asked)),
+                        Optional.of(ran.transaction()));
+            case Declined declined -> rejected(RejectionTexts.of(declined, asked));
+            case Repeat repeat -> rejected(repeat(repeat));
+            case Cancelled _ -> rejected(Reason.ORDER_CANCELLED.because("it was cancelled before it was paid"));
+            case Opened _ -> throw new IllegalStateException("a payment's key has the note of a file");
         };
     }
 
-    private static PaymentStatus rejected(Answer answer, Reason reason, String detail) {
-        return new PaymentStatus.Rejected(reason.because(detail), Optional.of(answer));
+    private static PaymentStatus rejected(Rejection rejection) {
+        return new PaymentStatus.Rejected(rejection, Optional.empty());
+    }
+
+    private static Rejection repeat(Repeat repeat) {
+        String fate = " was paid as transaction " + repeat.paid().transaction().id();
+        return switch (repeat.likeness()) {
+            case SAME -> Reason.DUPLICATION.because("it" + fate);
+            case UNCLEAR ->
+                Reason.DUPLICATE_END_TO_END_ID.because("this or another payment with its EndToEndId" + fate);
+            case OTHER -> Reason.DUPLICATE_END_TO_END_ID.because("another payment with this EndToEndId" + fate);
+        };
+    }
+
+    private static Rejection refusal(Outcome outcome) {
+        return reasonFor(outcome)
+                .because(
+                        outcome == Outcome.WRONG_ASSET
+                                ? outcome + ": to pay into another bank's money, add a route"
+                                : outcome.toString());
     }
 
     /** The debtor and the amount were checked before signing, so an unknown account or a wrong asset is the creditor's. */

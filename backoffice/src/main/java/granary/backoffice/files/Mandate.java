@@ -1,52 +1,41 @@
 package granary.backoffice.files;
 
-import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import java.math.BigDecimal;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
- * Limits which accounts the sender of a payment file may debit, and by how much. A method that throws stops the whole
- * file, and leaves its message id unused.
+ * Limits which accounts the sender of a payment file may debit, and by how much, and hears what is done for that sender.
+ * A method that throws stops the whole request. Each does nothing by default.
  */
 public interface Mandate {
     /** The mandate of whoever holds the folder's keys, which allows everything. */
-    Mandate UNLIMITED = new Mandate() {
-        @Override
-        public void requireDebtor(long account) {}
+    Mandate UNLIMITED = new Mandate() {};
 
-        @Override
-        public void spend(long account, AssetId asset, BigDecimal amount) {}
+    /** Checks that the sender may use this debtor's account, before anything about it is shown. */
+    default void requireDebtor(long account) {}
 
-        @Override
-        public void signed(List<TransactionKey> transactions) {}
-
-        @Override
-        public void beginSending() {}
-    };
-
-    /** Checks that the sender may use this debtor's account, before anything about it is read or shown. */
-    void requireDebtor(long account);
+    /** Checks that the sender is not limited to some accounts. */
+    default void requireEveryDebtor() {}
 
     /** Counts a payment that is about to be signed against the sender's limits. */
-    void spend(long account, AssetId asset, BigDecimal amount);
+    default void spend(long account, AssetId asset, BigDecimal amount) {}
+
+    /** Notes that an enquiry is about to hold the statuses of that many payments in memory. */
+    default void makeRoomFor(int payments) {}
 
     /** Notes that the file is about to wait for the gateway of a route's owner. */
     default void waitFor(URI owner) {}
 
-    /** Asks for the outcome of an earlier transaction. A sender that has had too many looked up may be told unknown. */
-    default CompletableFuture<Answer> lookUp(TransactionKey earlier, GranaryClient client, Duration timeout) {
-        return client.outcome(earlier, timeout);
-    }
+    /** Records these transfers, before they are sent. */
+    default void signed(List<TransactionKey> transactions) {}
 
-    /** Records these transactions, before their signatures are stored or used. */
-    void signed(List<TransactionKey> transactions);
+    /** Notes that something is about to be sent, after which no failure may be reported as having done nothing. */
+    default void beginSending() {}
 
-    /** Notes that a transaction is about to be sent, after which no failure may be reported as having done nothing. */
-    void beginSending();
+    /** Counts the answer to a transfer that this request sent. */
+    default void answered(Answer answer) {}
 }

@@ -1,14 +1,18 @@
 /**
- * Pays a {@code pain.001} so that nothing in it is ever paid twice. A file is known by its message id, and a payment by its debtor's
- * account and its end-to-end id. The invariants:
+ * Pays a {@code pain.001} so that nothing in it is ever paid twice, through any number of gateways and commands. A file is
+ * known by its message id, and a payment by its debtor and its end-to-end id. All that is remembered is in the member's
+ * {@linkplain granary.client.keys log of payment keys} for files.
  *
  * <ul>
- *   <li>A message id is decided once. What was signed or rejected for each of its payments is synced, in one write, before any of it
- *       is sent. Every later try sends those same bytes, and signs nothing.
- *   <li>A payment is signed a second time, for another file, only once the ledger has proven that the first moved nothing.
- *   <li>A folder has one journal of files, whether they come through its gateway or its command line, and one process decides at a time.
- *       It is never locked during a wait for the ledger or for another bank.
+ *   <li>Before a file signs anything, one note takes its message id for its digest.
+ *   <li>Each payment of that file has a key, which a transfer or a note of rejection uses once. That use is its status.
+ *   <li>A transfer's guards are its end-to-end id under each name of its debtor. They are used only if it settles, so
+ *       another file can pay what this one could not, and nothing else.
+ *   <li>A report is made from the uses alone, so it is the same wherever and whenever it is asked for.
  * </ul>
+ *
+ * <p>Start from {@link granary.backoffice.files.FilePayer}. {@link granary.backoffice.files.FileKeys} names the keys, and
+ * {@link granary.backoffice.files.FileRecord} is what their uses mean.
  */
 @NullMarked
 package granary.backoffice.files;

@@ -10,6 +10,7 @@ import java.util.Optional;
  * One payment of a {@code pain.001}, with the fields that bear on what is paid or on the status report.
  *
  * @param blockId the id of its {@code PmtInf}
+ * @param requestedDate the requested execution date or time, as it is written
  * @param notBefore the requested execution time, in this machine's time zone
  * @param unsupported what it asks for that the ledger cannot do, such as a cheque or a conversion
  */
@@ -21,6 +22,7 @@ public record CreditTransfer(
         AccountName creditor,
         BigDecimal amount,
         String currency,
+        String requestedDate,
         LocalDateTime notBefore,
         Optional<String> unsupported)
         implements Encodable {

@@ -49,7 +49,12 @@ public final class Pain001 {
      * scans all its payments.
      */
     private record BlockTerms(
-            String id, AccountName debtor, BankAgent bank, LocalDateTime notBefore, Optional<String> unsupported) {}
+            String id,
+            AccountName debtor,
+            BankAgent bank,
+            String requestedDate,
+            LocalDateTime notBefore,
+            Optional<String> unsupported) {}
 
     private Pain001() {}
 
@@ -73,12 +78,16 @@ public final class Pain001 {
                 parsed.name(), id(message, "GrpHdr/MsgId"), transfers, miscount, OldDigest.of(message, transfers));
     }
 
+    /** {@code ReqdExctnDt} is a date until version 07, and later a choice between a date and a time. */
     private static Stream<CreditTransfer> transfers(ParsedElement block) {
+        ParsedElement requested = block.get("ReqdExctnDt");
+        ParsedElement date = requested.text().isEmpty() ? onlyChild(requested) : requested;
         var terms = new BlockTerms(
                 id(block, "PmtInfId"),
                 account(block, "DbtrAcct", _ -> Scheme.LEDGER),
                 BankAgent.in(block, "DbtrAgt"),
-                notBefore(block.get("ReqdExctnDt")),
+                date.text(),
+                notBefore(date),
                 unsupported(block));
         return block.all("CdtTrfTxInf").map(payment -> transfer(terms, payment));
     }
@@ -93,6 +102,7 @@ public final class Pain001 {
                 account(payment, "CdtrAcct", number -> schemeOf(number, payment, block.bank)),
                 new BigDecimal(amount.text()),
                 amount.currency(),
+                block.requestedDate,
                 block.notBefore,
                 block.unsupported.or(() -> unsupported(payment)));
     }
@@ -146,9 +156,7 @@ public final class Pain001 {
         return SPACES.matcher(text).replaceAll(" ").strip();
     }
 
-    /** Reads {@code ReqdExctnDt}, which is a date until version 07, and later a choice between a date and a time. */
-    private static LocalDateTime notBefore(ParsedElement requested) {
-        ParsedElement given = requested.text().isEmpty() ? onlyChild(requested) : requested;
+    private static LocalDateTime notBefore(ParsedElement given) {
         try {
             if (!given.name().equals("DtTm")) {
                 return LocalDate.parse(given.text(), DateTimeFormatter.ISO_DATE).atStartOfDay();

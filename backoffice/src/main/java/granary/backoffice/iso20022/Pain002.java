@@ -8,7 +8,6 @@ import com.prowidesoftware.swift.model.mx.dic.PartyIdentification135;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction105;
 import com.prowidesoftware.swift.model.mx.dic.StatusReason6Choice;
 import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
-import granary.client.answer.Answer;
 import granary.protocol.codec.LayoutWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,13 +80,9 @@ public final class Pain002 {
                 .setOrgnlEndToEndId(transfer.endToEndId())
                 .setTxSts(status.code());
         transfer.instructionId().ifPresent(payment::setOrgnlInstrId);
-        status.ledgerAnswer()
-                .map(Answer::key)
-                .map(MessageWriter::servicerReference)
-                .ifPresent(payment::setAcctSvcrRef);
-        if (status instanceof PaymentStatus.Settled(Answer.Settled answer)) {
-            payment.setAccptncDtTm(
-                    MessageWriter.time(answer.receipt().block().record().timeMillis()));
+        status.transaction().map(MessageWriter::servicerReference).ifPresent(payment::setAcctSvcrRef);
+        if (status instanceof PaymentStatus.Settled settled) {
+            payment.setAccptncDtTm(MessageWriter.time(settled.timeMillis()));
         }
         if (status instanceof PaymentStatus.Rejected rejected) {
             payment.addStsRsnInf(reason(rejected.rejection()));

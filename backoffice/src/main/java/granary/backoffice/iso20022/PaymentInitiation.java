@@ -26,9 +26,4 @@ public record PaymentInitiation(
     public Hash digest() {
         return HashDomain.LEAF.hash(new LayoutWriter().each(transfers).toArray());
     }
-
-    /** Whether a record with this digest, of any version, is of this file. */
-    public boolean hasDigest(Hash stored) {
-        return stored.equals(oldDigest) || stored.equals(digest());
-    }
 }

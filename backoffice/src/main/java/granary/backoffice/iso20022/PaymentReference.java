@@ -13,7 +13,7 @@ public record PaymentReference(String endToEndId, String remittance) {
     /** The standard prescribes this value for a sender who has no id. */
     public static final String NOT_PROVIDED = "NOTPROVIDED";
 
-    static final int MAX_ID_CHARS = 35;
+    public static final int MAX_ID_CHARS = 35;
 
     private static final String SEPARATOR = " // ";
 

@@ -1,6 +1,6 @@
 package granary.backoffice.iso20022;
 
-import granary.client.answer.Answer;
+import granary.protocol.transaction.TransactionKey;
 import java.util.Optional;
 
 /** The ISO 20022 status of one payment of a file. */
@@ -8,17 +8,16 @@ public sealed interface PaymentStatus {
     /** Returns the standard's status code. */
     String code();
 
-    /** Returns empty unless a transaction was signed for the payment. */
-    default Optional<Answer> ledgerAnswer() {
+    /** Returns the payment's own transaction, if one has decided it. */
+    default Optional<TransactionKey> transaction() {
         return switch (this) {
-            case Settled(Answer.Settled answer) -> Optional.of(answer);
-            case Pending(Answer.Unknown answer) -> Optional.of(answer);
-            case Rejected rejected -> rejected.answer();
-            case Acceptable _ -> Optional.empty();
+            case Settled settled -> Optional.of(settled.key());
+            case Rejected rejected -> rejected.key();
+            case Pending _, Acceptable _ -> Optional.empty();
         };
     }
 
-    record Settled(Answer.Settled answer) implements PaymentStatus {
+    record Settled(TransactionKey key, long timeMillis) implements PaymentStatus {
         @Override
         public String code() {
             return "ACSC";
@@ -26,7 +25,7 @@ public sealed interface PaymentStatus {
     }
 
     /** The payment may have run, or may yet. Sending the same file again finds out. */
-    record Pending(Answer.Unknown answer) implements PaymentStatus {
+    record Pending() implements PaymentStatus {
         @Override
         public String code() {
             return "PDNG";
@@ -36,9 +35,9 @@ public sealed interface PaymentStatus {
     /**
      * This file has not paid the payment, and never will.
      *
-     * @param answer the ledger's refusal or its proof of expiry, if the payment came so far
+     * @param key the transaction that the ledger refused, if the payment came so far
      */
-    record Rejected(Rejection rejection, Optional<Answer> answer) implements PaymentStatus {
+    record Rejected(Rejection rejection, Optional<TransactionKey> key) implements PaymentStatus {
         @Override
         public String code() {
             return "RJCT";

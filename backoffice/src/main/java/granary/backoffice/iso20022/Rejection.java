@@ -1,9 +1,9 @@
 package granary.backoffice.iso20022;
 
 import granary.protocol.codec.Encodable;
-import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
-import java.nio.charset.StandardCharsets;
+import granary.protocol.codec.MalformedException;
+import java.util.Arrays;
 
 /**
  * The reason why a payment or a whole file is not paid.
@@ -31,6 +31,7 @@ public record Rejection(String code, String detail) implements Encodable {
         EXECUTION_DATE_TOO_FAR_IN_FUTURE("CH03"),
         DUPLICATE_MESSAGE_ID("DU01"),
         DUPLICATE_END_TO_END_ID("DU04"),
+        ORDER_CANCELLED("DS02"),
         SETTLEMENT_FAILED("ED05"),
         INVALID_END_TO_END_ID("FF08"),
         NARRATIVE("NARR");
@@ -41,14 +42,20 @@ public record Rejection(String code, String detail) implements Encodable {
             this.code = code;
         }
 
+        public static Reason ofCode(String code) {
+            return Arrays.stream(values())
+                    .filter(reason -> reason.code.equals(code))
+                    .findFirst()
+                    .orElseThrow(() -> new MalformedException("no rejection has the code " + code));
+        }
+
+        public String code() {
+            return code;
+        }
+
         public Rejection because(String detail) {
             return new Rejection(code, detail);
         }
-    }
-
-    public static Rejection read(LayoutReader in) {
-        return new Rejection(
-                new String(in.sized(), StandardCharsets.UTF_8), new String(in.sized(), StandardCharsets.UTF_8));
     }
 
     @Override

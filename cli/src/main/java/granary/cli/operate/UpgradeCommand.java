@@ -1,5 +1,7 @@
 package granary.cli.operate;
 
+import granary.backoffice.files.OldFilePayer;
+import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.runs.OldRuns;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
@@ -8,7 +10,9 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.client.upgrade.OldPayer;
 import granary.client.upgrade.Upgrade;
+import granary.gateway.GatewayConfig;
 import granary.protocol.genesis.Timing;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +30,6 @@ import picocli.CommandLine.Command;
                     + " and can be killed and repeated."
         })
 public final class UpgradeCommand extends BaseCommand implements Callable<Integer> {
-    private static final List<OldPayer> PAYERS = List.of(new OldRuns(), new OldImports());
-
     @Override
     public Integer call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
@@ -40,7 +42,9 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
                 // Any node may have kept an old transaction back, so its whole window must pass.
                 Timing timing = ledger.genesis().timing();
                 Upgrade.Summary done = upgrade.run(
-                        ledger.dir(), PAYERS, Duration.ofMillis(timing.idWindowMillis() + timing.idSkewMillis()));
+                        ledger.dir(),
+                        payers(ledger.dir()),
+                        Duration.ofMillis(timing.idWindowMillis() + timing.idSkewMillis()));
                 report(
                         done,
                         "Imported %d journals, and %,d transactions that they lacked. Member %d's payers can now pay."
@@ -64,9 +68,19 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
                 progress.accept("Upgrading the gateway and 'pay' from release 0.2.");
                 Timing timing = ledger.genesis().timing();
                 var _ = upgrade.run(
-                        ledger.dir(), PAYERS, Duration.ofMillis(timing.batchLifetimeMillis() + timing.idSkewMillis()));
+                        ledger.dir(),
+                        payers(ledger.dir()),
+                        Duration.ofMillis(timing.batchLifetimeMillis() + timing.idSkewMillis()));
             }
         }
+    }
+
+    private static List<OldPayer> payers(Path dir) {
+        GatewayConfig gateway = GatewayConfig.of(dir);
+        return List.of(
+                new OldRuns(),
+                new OldImports(),
+                new OldFilePayer(gateway.fileJournal(), IbanTable.read(gateway.ibans())));
     }
 
     private static Upgrade begin(LedgerAccess ledger, ClientSession session, Consumer<String> progress) {

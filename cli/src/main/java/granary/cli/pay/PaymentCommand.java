@@ -33,7 +33,20 @@ public final class PaymentCommand extends BaseCommand {
         @Nullable
         String run;
 
+        @Option(names = "--message", paramLabel = "ID", description = "The MsgId of a bank file.")
+        @Nullable
+        String message;
+
+        @ArgGroup(exclusive = false)
+        @Nullable
+        EndToEndSubject payment;
+
         PaymentSubject subject() {
+            if (message != null) {
+                return new MessageSubject(message);
+            } else if (payment != null) {
+                return payment;
+            }
             return new RunSubject(Objects.requireNonNull(run));
         }
     }

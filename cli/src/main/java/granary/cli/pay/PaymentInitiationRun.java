@@ -1,6 +1,6 @@
 package granary.cli.pay;
 
-import granary.backoffice.files.FileJournalFolder;
+import granary.backoffice.files.FileLog;
 import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.iso20022.IbanTable;
@@ -16,24 +16,26 @@ import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.interbank.RouteFile;
-import granary.client.journal.NeverPaidFile;
-import granary.gateway.GatewayConfig;
+import granary.client.keys.PaymentKeys;
+import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.KeyLog;
 import granary.runtime.SetupException;
-import granary.runtime.disk.DiskFailedException;
 import granary.runtime.monitor.PrintableText;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /** Runs the {@code pay} command for an ISO 20022 {@code pain.001} file, and reports each payment's status. */
 final class PaymentInitiationRun {
     private static final int MOST_REJECTIONS_LISTED = 20;
+    private static final Duration BRIEF_WAIT = Duration.ofSeconds(5);
     private static final int MAX_LINE_CHARS = 300;
 
     private final PayCommand options;
@@ -46,50 +48,57 @@ final class PaymentInitiationRun {
         common = options.common;
     }
 
-    /** A folder with no journal may have gone back to before its first, unless it is known to be new. */
-    static boolean mayHavePaidFrom(Path dir) {
-        GatewayConfig folder = GatewayConfig.of(dir);
-        Path journal = folder.fileJournal();
-        return !Files.notExists(journal)
-                || !Files.notExists(journal.resolveSibling(journal.getFileName() + ".lock"))
-                || !folder.neverPaid().vouchesFor(NeverPaidFile.Use.JOURNAL_OF_FILES);
-    }
-
     int call() throws IOException {
-        PaymentInitiation file = read();
-        options.requireWritableReport();
-        GatewayConfig folder = GatewayConfig.of(common.dir());
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember())) {
-            var payer = new FilePayer(
-                    ledger.genesis(),
-                    session.client(),
-                    ledger.wallet().with(new KeyNames(common).signers(options.keys)),
-                    IbanTable.read(folder.ibans()),
-                    new RouteFile(common.dir()).read(),
-                    FileJournalFolder.of(
-                            folder.fileJournal(),
-                            folder.neverPaid(),
-                            ledger.genesis(),
-                            ledger.clientKey(ledger.defaultMember()),
-                            session.client()),
-                    Mandate.UNLIMITED,
-                    Clock.system(ZoneId.systemDefault()),
-                    options.timeout::duration);
-            if (!options.onlyCheck) {
-                common.sending().beginSending();
+            Optional<String> messageId = Optional.empty();
+            try {
+                PaymentInitiation file = read();
+                messageId = Optional.of(file.messageId());
+                return pay(file, ledger, session);
+            } catch (SetupException mistake) {
+                common.sending().earlierTryMayHaveSent(!isUnused(messageId, session));
+                throw mistake;
             }
-            StatusReport report = options.onlyCheck ? payer.check(file) : payer.pay(file);
-            boolean written = write(report, session);
-            print(report, ledger);
-            if (!written || (!report.isFinal() && !options.onlyCheck)) {
-                return ExitCode.UNKNOWN;
-            }
-            return report.rejection().isEmpty() && rejected(report).isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
-        } catch (DiskFailedException e) {
-            // The journal may have failed after the payments were sent, so this is not bad input.
-            common.progress("granary: " + e.getMessage());
+        }
+    }
+
+    private int pay(PaymentInitiation file, LedgerAccess ledger, ClientSession session) throws IOException {
+        options.requireWritableReport();
+        var payer = new FilePayer(
+                new FileLog(session.paymentKeys(KeyLog.FILES, options.timeout.duration(), common::progress)),
+                session.client(),
+                ledger.wallet().with(new KeyNames(common).signers(options.keys)),
+                IbanTable.read(common.dir().resolve(IbanTable.FILE)),
+                new RouteFile(common.dir()).read(),
+                new Mandate() {
+                    @Override
+                    public void beginSending() {
+                        common.sending().beginSending();
+                    }
+                },
+                Clock.system(ZoneId.systemDefault()),
+                PaymentKeys.within(options.timeout.duration()));
+        StatusReport report = options.onlyCheck ? payer.check(file) : payer.pay(file);
+        boolean written = write(report, session);
+        print(report, ledger);
+        if (!written || (!report.isFinal() && !options.onlyCheck)) {
             return ExitCode.UNKNOWN;
+        }
+        return report.rejection().isEmpty() && rejected(report).isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+    }
+
+    /** Any of the member's payers may have had the file. One that cannot be read may be any that they have had. */
+    private boolean isUnused(Optional<String> messageId, ClientSession session) {
+        try {
+            PaymentKeys keys = session.paymentKeys(KeyLog.FILES, BRIEF_WAIT, common::progress);
+            if (messageId.isPresent()) {
+                return new FileLog(keys).isUnused(messageId.get(), PaymentKeys.within(BRIEF_WAIT));
+            }
+            var _ = keys.viewNow(PaymentKeys.within(BRIEF_WAIT));
+            return keys.progress().size() == 0;
+        } catch (TradeException _) {
+            return false;
         }
     }
 

@@ -1,21 +1,25 @@
 package granary.gateway.api;
 
-import granary.backoffice.files.FileJournalFolder;
+import granary.backoffice.files.EndToEndState;
+import granary.backoffice.files.FileEnquiry;
+import granary.backoffice.files.FileLog;
 import granary.backoffice.files.FilePayer;
+import granary.backoffice.files.KeyState;
 import granary.backoffice.files.Mandate;
+import granary.backoffice.files.MessageState;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.Pain001;
 import granary.backoffice.iso20022.Pain002;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.StatusReport;
-import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.MemoryCosts;
+import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
@@ -25,27 +29,36 @@ import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.time.Clock;
-import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import java.util.function.Supplier;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The HTTP route that pays an ISO 20022 {@code pain.001} file and answers with a {@code pain.002}. A token's ceilings
- * apply to the whole file as one request.
+ * The HTTP routes that pay an ISO 20022 {@code pain.001} file and answer with a {@code pain.002}, and that look up or
+ * cancel a message id or an end-to-end id. A token's ceilings apply to the whole file as one request.
  */
 public record PaymentFileRoutes(
-        GatewayServices services,
-        Wallet wallet,
-        Supplier<IbanTable> ibans,
-        RouteFile routeFile,
-        FileJournalFolder journal)
+        GatewayServices services, Wallet wallet, Supplier<IbanTable> ibans, RouteFile routeFile, FileLog log)
         implements RouteGroup {
-    private record TokenMandate(ApiCall call, SpendingTotal spending, OutcomeLookups outcomes) implements Mandate {
+    private static final String MESSAGE = "/v1/payment-files/{message_id}";
+    private static final String PAYMENT = "/v1/accounts/{number}/end-to-end-ids/{end_to_end_id}";
+
+    private record TokenMandate(ApiCall call, SpendingTotal spending) implements Mandate {
+        TokenMandate(ApiCall call) {
+            this(call, new SpendingTotal(call.grant()));
+        }
+
         @Override
         public void requireDebtor(long account) {
             call.grant().requireAccount(account);
+        }
+
+        @Override
+        public void requireEveryDebtor() {
+            call.grant().requireEveryAccount();
         }
 
         @Override
@@ -54,14 +67,13 @@ public record PaymentFileRoutes(
         }
 
         @Override
-        public void waitFor(URI owner) {
-            call.share().waitFor(owner);
+        public void makeRoomFor(int payments) {
+            call.share().hold(MemoryCosts.ofPayments(payments, 0));
         }
 
         @Override
-        public CompletableFuture<Answer> lookUp(TransactionKey earlier, GranaryClient client, Duration timeout) {
-            return outcomes.tryAsk(call.callerName(), earlier, timeout)
-                    .orElseGet(() -> CompletableFuture.completedFuture(new Answer.Unknown(earlier)));
+        public void waitFor(URI owner) {
+            call.share().waitFor(owner);
         }
 
         @Override
@@ -73,11 +85,21 @@ public record PaymentFileRoutes(
         public void beginSending() {
             call.beginSending();
         }
+
+        @Override
+        public void answered(Answer answer) {
+            call.count(answer);
+        }
     }
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.post("/v1/payment-files", admission.admit(RequestClass.FILES, this::pay, "wait"));
+        routes.get(MESSAGE, admission.admit(RequestClass.LISTING, this::message, "wait"));
+        routes.get(PAYMENT, admission.admit(RequestClass.READING, this::payment, "wait"));
+        // A cancellation must not queue behind the files that it is to end.
+        routes.delete(MESSAGE, admission.admit(RequestClass.SIGNING, this::cancelMessage, "wait"));
+        routes.delete(PAYMENT, admission.admit(RequestClass.SIGNING, this::cancelPayment, "wait"));
     }
 
     private void pay(ApiCall call) {
@@ -85,23 +107,64 @@ public record PaymentFileRoutes(
         long debtors =
                 file.transfers().stream().map(CreditTransfer::debtor).distinct().count();
         call.share().hold(MemoryCosts.ofPayments(file.transfers().size(), debtors));
-        var mandate = new TokenMandate(call, new SpendingTotal(call.grant()), services.outcomes());
         StatusReport report = new FilePayer(
-                        services.genesis(),
+                        log,
                         services.client(),
                         wallet,
                         ibans.get(),
                         routeFile.read(),
-                        journal,
-                        mandate,
+                        new TokenMandate(call),
                         Clock.system(ZoneId.systemDefault()),
                         call::timeLeft)
                 .pay(file);
         services.reads().shown(report.height());
-        report.answers().forEach(call::count);
         if (!report.isFinal()) {
             call.markUnknown();
         }
         call.streamXml(Pain002.of(report, System.currentTimeMillis()));
+    }
+
+    private void message(ApiCall call) {
+        MessageState found = enquiry(call).message(call.path("message_id"));
+        answerIfUsed(call, found.state(), shown(found.toJson(), found.height()), "no file has used this MsgId");
+    }
+
+    private void payment(ApiCall call) {
+        EndToEndState found = enquiry(call).payment(call.pathNumber("number"), call.path("end_to_end_id"));
+        answerIfUsed(call, found.state(), shown(found.toJson(), found.height()), "no file has paid this EndToEndId");
+    }
+
+    private void cancelMessage(ApiCall call) {
+        MessageState found = enquiry(call).cancelMessage(call.path("message_id"));
+        answerIfCancelled(call, found.showsCancellation(), "file", shown(found.toJson(), found.height()));
+    }
+
+    private void cancelPayment(ApiCall call) {
+        EndToEndState found = enquiry(call).cancelPayment(call.pathNumber("number"), call.path("end_to_end_id"));
+        answerIfCancelled(
+                call, found.state() == KeyState.CANCELLED, "end_to_end", shown(found.toJson(), found.height()));
+    }
+
+    private FileEnquiry enquiry(ApiCall call) {
+        return new FileEnquiry(log, ibans.get(), new TokenMandate(call), call::timeLeft);
+    }
+
+    private JsonNode shown(Map<String, Object> found, long height) {
+        services.reads().shown(height);
+        return JsonMapper.shared().valueToTree(found);
+    }
+
+    private static void answerIfUsed(ApiCall call, KeyState state, JsonNode found, String otherwise) {
+        if (state == KeyState.UNUSED) {
+            throw Problem.NOT_FOUND.because(otherwise).with("height", found.get("height"));
+        }
+        call.answer(found);
+    }
+
+    private static void answerIfCancelled(ApiCall call, boolean cancelled, String name, JsonNode found) {
+        if (!cancelled) {
+            throw Problem.KEY_USED.because("nothing was left to cancel").with(name, found);
+        }
+        call.answer(found);
     }
 }

@@ -19,6 +19,7 @@ public enum Problem {
     KEY_FORGOTTEN(409, RetryAdvice.LOOK_UP, "The Idempotency-Key has paid, and the journal was restored without it"),
     KEY_USED_ELSEWHERE(
             409, RetryAdvice.LOOK_UP, "Another of the member's journals has used the Idempotency-Key for this account"),
+    KEY_USED(409, RetryAdvice.LOOK_UP, "The key has been used, so it cannot be cancelled"),
     TOO_LARGE(413, RetryAdvice.CORRECTED, "The request is too large"),
     WRONG_HOST(421, RetryAdvice.CORRECTED, "The gateway does not answer to that name"),
     KEY_REUSED(422, RetryAdvice.CORRECTED, "The Idempotency-Key was first used for another request"),

@@ -1,0 +1,213 @@
+package granary.backoffice.files;
+
+import granary.backoffice.files.FileKeys.Likeness;
+import granary.backoffice.files.FileRecord.Declined;
+import granary.backoffice.files.TransferCheck.Payable;
+import granary.backoffice.files.TransferCheck.Unpayable;
+import granary.backoffice.iso20022.CreditTransfer;
+import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.Rejection.Reason;
+import granary.client.AccountFinder;
+import granary.client.interbank.PaymentRouter;
+import granary.client.interbank.Route;
+import granary.client.keys.Attempt;
+import granary.client.keys.KeyView;
+import granary.client.keys.KeyedNote;
+import granary.client.trade.ProofBundle;
+import granary.client.trade.TradeException;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * What is to be signed for some of a file's payments, as of one view: a transfer or a note for each. It binds nobody,
+ * since whatever first uses a payment's key decides it.
+ */
+final class PaymentPlan {
+    sealed interface Step {}
+
+    record Pay(CreditTransfer asked, Payable payable, Optional<Route> route, List<PaymentKey> guards) implements Step {}
+
+    record Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) implements Step {
+        Write(FileRecord record) {
+            this(record, KeyedNote.NO_CONTENT, List.of());
+        }
+    }
+
+    private final FilePayer payer;
+    private final KeyView view;
+    private final FileKeys names;
+    private final TransferCheck check;
+    private final PaymentRouter router;
+    private final List<Step> steps;
+
+    /** Reads the accounts, so it waits for the ledger. */
+    PaymentPlan(FilePayer payer, KeyView view, List<CreditTransfer> payments, Optional<ForgottenFile> forgotten) {
+        this.payer = payer;
+        this.view = view;
+        names = payer.log().names();
+        ProofBundle proofs = ProofBundle.from(genesis(), payer.client(), payer.timeLeft());
+        check = new TransferCheck(proofs, payer.wallet(), payer.ibans(), LocalDateTime.now(payer.clock()));
+        router = new PaymentRouter(payer.routes(), proofs, payer.wallet());
+        steps = routed(payments.stream()
+                .map(asked -> {
+                    TransferCheck.Result checked = check.check(asked);
+                    Step step = stepFor(asked, checked);
+                    return forgotten
+                            .map(file -> file.overrule(asked, checked.meant(), step))
+                            .orElse(step);
+                })
+                .toList());
+    }
+
+    List<Step> steps() {
+        return steps;
+    }
+
+    /** Counts the transfers against the mandate, but for those that an earlier plan has counted, and adds them to those. */
+    void spend(Set<CreditTransfer> counted) {
+        for (Step step : steps) {
+            if (step instanceof Pay pay && counted.add(pay.asked)) {
+                payer.mandate().spend(pay.payable.transfer().from(), pay.payable.asset(), pay.asked.amount());
+            }
+        }
+    }
+
+    /** The plan must be of the attempt's view and of its open keys, in their order. It may wait for routes' owners. */
+    List<Transaction> sign(Attempt attempt) {
+        var signersOf = new HashMap<Long, List<Signer>>();
+        var transfers = new ArrayList<TransactionBody>();
+        var notes = new ArrayList<TransactionBody>();
+        for (int place = 0; place < steps.size(); place++) {
+            int index = attempt.open().get(place);
+            switch (steps.get(place)) {
+                case Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) ->
+                    notes.add(attempt.note(index, fingerprint, guards, record.toNote()));
+                case Pay pay -> {
+                    signersOf.put(pay.payable.transfer().from(), pay.payable.signers());
+                    transfers.add(body(pay, attempt, index));
+                }
+            }
+        }
+        router.ownersOf(transfers).forEach(owner -> payer.mandate().waitFor(owner.url()));
+        var signed = new ArrayList<>(
+                router.sign(transfers, body -> Objects.requireNonNull(signersOf.get(body.origin())), payer.timeLeft()));
+        if (!signed.isEmpty()) {
+            payer.mandate().signed(signed.stream().map(Transaction::key).toList());
+        }
+        signed.addAll(attempt.signNotes(notes));
+        return signed;
+    }
+
+    private TransactionBody body(Pay pay, Attempt attempt, int index) {
+        Payable payable = pay.payable;
+        var direct = new TransactionBody(
+                TransactionBody.networkTag(genesis()),
+                attempt.newId(),
+                payable.transfer().from(),
+                payable.signers().stream().map(Signer::publicKey).toList(),
+                List.of(payable.transfer()),
+                pay.asked.reference().forLedger(),
+                Bytes.EMPTY);
+        return pay.route
+                .map(route -> router.through(route, direct))
+                .orElse(direct)
+                .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY));
+    }
+
+    /**
+     * A repeat is named as one whatever else is wrong with it, since any other reason would say that it is unpaid. Its
+     * note uses the guards that are still free, since an IBAN that the debtor has got since may move on.
+     */
+    private Step stepFor(CreditTransfer asked, TransferCheck.Result checked) {
+        List<PaymentKey> keys = names.guards(asked, payer.ibans());
+        Guards guards = Guards.in(
+                view,
+                keys,
+                payer.log()
+                        .forgotten()
+                        .map(old -> old.byName(asked.debtor(), asked.endToEndId()))
+                        .orElse(List.of()));
+        if (guards.taken().isPresent()) {
+            KeyUse taken = guards.taken().get();
+            Function<FileRecord.Ran, Likeness> likeness = paid -> checked.meant()
+                    .map(transfer -> names.compare(transfer, asked, taken.fingerprint(), paid.timeMillis()))
+                    .orElse(Likeness.UNCLEAR);
+            FileRecord record = Guards.echo(taken, likeness);
+            record.payment()
+                    .ifPresent(paid ->
+                            payer.mandate().requireDebtor(paid.transaction().origin()));
+            return new Write(record, taken.fingerprint(), guards.free());
+        }
+        return switch (checked) {
+            case Unpayable unpayable -> new Write(unpayable.declined());
+            case Payable payable
+            when keys.size() > Guards.MAX ->
+                throw new TradeException(
+                        TradeException.Reason.TOO_LARGE,
+                        "%s gives account %d more than %d IBANs, which is the most that a debtor may have"
+                                .formatted(IbanTable.FILE, payable.transfer().from(), Guards.MAX - 1));
+            case Payable payable -> new Pay(asked, payable, Optional.empty(), keys);
+        };
+    }
+
+    /** Repeats have been rejected first, or a payment that was paid could be reported as too large for its route. */
+    private List<Step> routed(List<Step> direct) {
+        var creditors = new ArrayList<Long>();
+        for (Step step : direct) {
+            if (step instanceof Pay pay && router.hasRoutesFrom(pay.payable.asset())) {
+                creditors.add(pay.payable.transfer().to());
+            }
+        }
+        Map<Long, Account> accounts;
+        try {
+            accounts = new AccountFinder(payer.client()).find(creditors, payer.timeLeft());
+        } catch (CompletionException _) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED, "no executor proved the creditors' accounts in time");
+        }
+        return direct.stream()
+                .map(step -> step instanceof Pay pay ? routed(pay, accounts) : step)
+                .toList();
+    }
+
+    private Step routed(Pay pay, Map<Long, Account> creditors) {
+        Account creditor = creditors.get(pay.payable.transfer().to());
+        if (creditor == null) {
+            return pay;
+        }
+        try {
+            Optional<Route> route = router.admit(pay.payable.transfer(), pay.payable.asset(), creditor.asset());
+            return new Pay(pay.asked, pay.payable, route, pay.guards);
+        } catch (TradeException obstacle) {
+            if (obstacle.reason() == TradeException.Reason.UNANSWERED) {
+                throw obstacle;
+            }
+            // A note has room only for the first sentence, without the route's name.
+            String why = String.valueOf(obstacle.getMessage())
+                    .replaceFirst("^the route from \\S+ to \\S+", "it")
+                    .replaceFirst("\\. .*", "");
+            return new Write(new Declined(Reason.SETTLEMENT_FAILED, why));
+        }
+    }
+
+    private Genesis genesis() {
+        return payer.log().keys().claimant().genesis();
+    }
+}

@@ -1,0 +1,265 @@
+package granary.cli;
+
+import static granary.cli.BankMessage.paying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import granary.backoffice.files.FileLog;
+import granary.backoffice.files.FilePayer;
+import granary.backoffice.files.Mandate;
+import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.Pain001;
+import granary.cli.BankMessage.Payment;
+import granary.cli.GatewayCaller.Reply;
+import granary.cli.folder.ClientSession;
+import granary.cli.folder.LedgerAccess;
+import granary.cli.terminal.ExitCode;
+import granary.client.interbank.RouteTable;
+import granary.client.keys.PaymentKeys;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.transaction.TransactionKey;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Looking up and cancelling the ids of bank files, and files that their first payer left half done. */
+class BankFileEnquiriesIT extends GatewayFixture {
+    private static final String USD = "USD@40";
+    private static final String FILES = "/v1/payment-files/";
+
+    private long payer;
+    private long payee;
+    private String iban;
+    private Path ibans;
+
+    @BeforeAll
+    void defineDollars() {
+        issue(USD, 2, 40, "1.00");
+        ibans = network.dir().resolve("ibans.csv");
+    }
+
+    @BeforeEach
+    void openAccounts() {
+        payer = funded();
+        payee = open(USD, 4);
+        iban = "DE89" + payer;
+    }
+
+    @AfterEach
+    void forgetIbans() throws IOException {
+        Files.deleteIfExists(ibans);
+    }
+
+    @Test
+    void askingShowsWhatTheReportDidAndPaysNothing() {
+        String path = FILES + "2027%2F01%20a%25+b";
+        assertThat(gateway.get(path).problem("not-found").get("height").longValue())
+                .isPositive();
+        gateway.get(endToEnd(payer, "A")).problem("not-found");
+
+        BankMessage report = pay(
+                paying("2027/01 a%+b", payer, List.of(new Payment("A", payee, "1"), new Payment("B", payee, "5000"))));
+
+        JsonNode file = gateway.get(path).ok();
+        assertThat(statuses(file)).isEqualTo(report.statuses()).isEqualTo("PART ACSC RJCT AM04");
+        JsonNode paid = gateway.get(endToEnd(payer, "A")).ok().get("payment");
+        assertThat(paid).isEqualTo(file.get("payments").get(0));
+        assertThat(gateway.get(pathOf(paid)).ok().get("outcome").asString()).isEqualTo("settled");
+        gateway.get(endToEnd(payer, "B")).problem("not-found");
+        gateway.get(endToEnd(payee, "A")).problem("not-found");
+        gateway.get(FILES + "x".repeat(36)).problem("bad-request");
+        assertThat(gateway.delete(path).problem("key-used").at("/file/payments"))
+                .isEqualTo(file.get("payments"));
+        assertThat(gateway.delete(endToEnd(payer, "A")).problem("key-used").at("/end_to_end/payment"))
+                .isEqualTo(paid);
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
+    @Test
+    void aCancelledIdNeverPaysUnderAnyNameOfItsDebtor() throws IOException {
+        var payments = List.of(new Payment("A", payee, "1"), new Payment("B", payee, "2"));
+        Files.writeString(ibans, "iban,account\n" + iban + "," + payer);
+        for (int round = 0; round < 2; round++) {
+            assertThat(gateway.delete(FILES + "never").ok().get("state").asString())
+                    .isEqualTo("cancelled");
+            gateway.delete(endToEnd(payer, "A")).ok();
+        }
+
+        assertThat(pay(paying("never", payer, payments)).statuses()).isEqualTo("RJCT DS02");
+        assertThat(pay(paying("without-A", payer, payments)).statuses()).isEqualTo("PART RJCT DS02 ACSC");
+        long successor = funded();
+        Files.writeString(ibans, "iban,account\n" + iban + "," + successor);
+        gateway.delete(endToEnd(successor, "B")).problem("key-used");
+        assertThat(pay(byIban(paying("moved-A", payer, payments))).statuses()).isEqualTo("RJCT RJCT DS02 RJCT DU04");
+        assertThat(gateway.balance(payee)).isEqualTo("2.00");
+    }
+
+    @Test
+    void aFileThatWasOnlyOpenedKeepsItsIdAndIsFinishedOrCancelledElsewhere() {
+        var payments = List.of(new Payment("A", payee, "1"), new Payment("B", payee, "2"));
+        String finished = paying("finished", payer, payments.subList(0, 1));
+        String dropped = paying("dropped", payer, payments);
+        openAndDie(finished);
+        openAndDie(dropped);
+
+        assertThat(statuses(gateway.get(FILES + "dropped").ok())).isEqualTo("PDNG PDNG PDNG");
+        assertThat(pay(paying("finished", payer, payments)).statuses()).isEqualTo("RJCT DU01");
+        assertThat(pay(finished).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(statuses(gateway.delete(FILES + "dropped").ok()))
+                .isEqualTo(pay(dropped).statuses())
+                .isEqualTo("RJCT RJCT DS02 RJCT DS02");
+        assertThat(pay(paying("anew", payer, payments)).statuses()).isEqualTo("PART RJCT AM05 ACSC");
+        assertThat(gateway.balance(payee)).isEqualTo("3.00");
+    }
+
+    @Test
+    void aRejectionStandsWhenItsCauseHasGone() throws IOException {
+        String unknown = byIban(paying("unknown", payer, List.of(new Payment("A", payee, "1"))));
+        String block = unknown.substring(unknown.indexOf("<PmtInf>"));
+        String twins = paying("twins", payer, List.of(new Payment("A", payee, "1")))
+                .replace("<NbOfTxs>1", "<NbOfTxs>2")
+                .replace("</CstmrCdtTrfInitn></Document>", block);
+        BankMessage first = pay(unknown);
+        Files.writeString(ibans, "iban,account\n" + iban + "," + payer);
+        assertThat(pay(twins).statuses()).isEqualTo("RJCT DU04");
+
+        String all = "//GrpHdr/MsgId | //Cd | //AddtlInf";
+        assertThat(pay(unknown).all(all)).isEqualTo(first.all(all)).contains("AC02");
+        Files.delete(ibans);
+        assertThat(pay(twins).statuses()).isEqualTo("RJCT DU04");
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+
+        String corrected = paying("twins", payer, List.of(new Payment("A", payee, "1")));
+        String miscounted = corrected.replace("<NbOfTxs>1", "<NbOfTxs>3");
+        assertThat(pay(miscounted).statuses()).isEqualTo("RJCT AM18");
+        assertThat(pay(corrected).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(pay(miscounted).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(pay(corrected.replace("twins", "later").replace("<Dt>2020-01", "<Dt>2020-02"))
+                        .statuses())
+                .isEqualTo("RJCT RJCT DU04");
+    }
+
+    @Test
+    void aDebtorWithTooManyIbansStopsAFileBeforeItsIdIsUsed() throws IOException {
+        List<String> rows = IntStream.range(0, 8)
+                .mapToObj(row -> row == 0 ? "iban,account" : "DE0" + row + "1234," + payer)
+                .toList();
+        String file = paying("many", payer, List.of(new Payment("A", payee, "1")));
+        Files.write(ibans, rows);
+        gateway.payFile("", file).join().problem("too-large");
+        gateway.get(FILES + "many").problem("not-found");
+
+        Files.write(ibans, rows.subList(0, 7));
+        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
+    }
+
+    @Test
+    void theCommandsSayAndDoWhatTheGatewayDoes() {
+        var terminal = new Terminal(network.dir());
+        String cancelled = "--end-to-end B --debtor " + payer;
+        String paid = "--end-to-end A --debtor " + payer;
+        terminal.run("payment status --message asked").json(ExitCode.REFUSED);
+        terminal.run("payment status " + paid).json(ExitCode.REFUSED);
+        terminal.run("payment cancel --message stopped").done();
+        terminal.run("payment cancel " + cancelled).done();
+
+        String file = paying("asked", payer, List.of(new Payment("A", payee, "1"), new Payment("B", payee, "2")));
+        assertThat(pay(file.replace("asked", "stopped")).statuses()).isEqualTo("RJCT DS02");
+        assertThat(pay(file).statuses()).isEqualTo("PART ACSC RJCT DS02");
+
+        assertThat(terminal.run("payment status --message asked").done().get("payments"))
+                .isEqualTo(gateway.get(FILES + "asked").ok().get("payments"));
+        assertThat(terminal.run("payment status " + paid).done())
+                .isEqualTo(terminal.run("payment cancel " + paid).json(ExitCode.REFUSED))
+                .isEqualTo(gateway.get(endToEnd(payer, "A")).ok());
+        assertThat(terminal.run("payment status " + cancelled)
+                        .done()
+                        .get("state")
+                        .asString())
+                .isEqualTo("cancelled");
+        assertThat(terminal.run("payment status --end-to-end A").exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+    }
+
+    @Test
+    void aTokenNeitherSeesNorCancelsWhatIsAnotherDebtors() {
+        String token = granary(network.dir(), ("gateway token create payee --may sign --accounts " + payee).split(" "))
+                .get("token")
+                .stringValue();
+        String file = paying("theirs", payer, List.of(new Payment("A", payee, "1")));
+        openAndDie(file);
+
+        try (var limited = new GatewayCaller(process.url().orElseThrow().toString(), token)) {
+            for (String path : List.of(FILES + "theirs", endToEnd(payer, "A"))) {
+                limited.getWithToken(path).problem("not-granted");
+                limited.delete(path).problem("not-granted");
+            }
+            limited.delete(endToEnd(payee, "A")).ok();
+        }
+        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
+    }
+
+    /** Another payer takes the file's message id, and ends before it has sent a transfer. */
+    private void openAndDie(String file) {
+        var dying = new Mandate() {
+            @Override
+            public void signed(List<TransactionKey> transactions) {
+                throw new CancellationException();
+            }
+        };
+        try (LedgerAccess ledger = LedgerAccess.open(network.dir());
+                var session = new ClientSession(ledger, ledger.defaultMember())) {
+            var first = new FilePayer(
+                    new FileLog(session.paymentKeys(KeyLog.FILES, TIMEOUT, _ -> {})),
+                    session.client(),
+                    ledger.wallet(),
+                    IbanTable.read(ibans),
+                    new RouteTable(List.of()),
+                    dying,
+                    Clock.systemUTC(),
+                    PaymentKeys.within(TIMEOUT));
+            assertThatThrownBy(() -> first.pay(Pain001.read(file.getBytes(StandardCharsets.UTF_8))))
+                    .isInstanceOf(CancellationException.class);
+        }
+    }
+
+    private long funded() {
+        long account = open(USD, 3);
+        gateway.operate("{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '1000.00'}".formatted(USD, account))
+                .ok();
+        return account;
+    }
+
+    private String byIban(String file) {
+        return file.replace("<Othr><Id>" + payer + "</Id></Othr>", "<IBAN>" + iban + "</IBAN>");
+    }
+
+    private BankMessage pay(String file) {
+        Reply reply = gateway.payFile("?wait=120", file).join();
+        assertThat(reply.status()).as(reply.text()).isEqualTo(200);
+        return BankMessage.of(reply.text());
+    }
+
+    private static String endToEnd(long debtor, String id) {
+        return "/v1/accounts/" + debtor + "/end-to-end-ids/" + id;
+    }
+
+    /** Lists them as {@link BankMessage#statuses} does. */
+    private static String statuses(JsonNode file) {
+        var all = new StringBuilder(file.get("status").asString());
+        for (JsonNode payment : file.get("payments")) {
+            all.append(' ').append(payment.get("status").asString());
+            all.append(payment.has("code") ? " " + payment.get("code").asString() : "");
+        }
+        return all.toString();
+    }
+}
