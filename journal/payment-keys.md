@@ -31,8 +31,9 @@ The payer now asserts *I know every key that was used through ledger time T*. No
   tails serve for that, by the pages that payers read anyway.
 - **A retry signs again.** Keeping the first attempt would save a signature and one `key-taken`, and would be state to get wrong.
 - **The secret is derived from the member's key, with no file.** A file, and a note that pins it, are needed only once that key can be rotated.
-- **The floor after a start comes from a note.** A transaction that is signed now lands above every block that anybody has shown. The journal's synced floor needed
-  the detectors, and waiting for a seal dated after the start trusts the clock.
+- **The floor after a start comes from the executors' logs.** The journal's synced floor needed the detectors. Waiting for a seal that is dated after the start trusts the clock, and took 5 s.
+  A note that is signed at the start needs no clock, and was built first, but it writes to the ledger for a read. With [the echo](echo.md), a saved block is in nine logs, so the highest proven tip
+  of any nine is a floor, after one round trip. The same call makes a look-up reflect every replica's answers, and keeps B197 fixed for commands.
 
 ## The cache
 

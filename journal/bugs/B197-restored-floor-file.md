@@ -13,19 +13,9 @@ By reading, and then in a test of the file alone. The floor was raised to 9, a c
 
 ## Fix
 
-The floor is also noted in the [machine's memory](B85-snapshot-of-a-payers-disk.md), under the folder's path and its genesis, and the higher of the two counts. If the machine has no note, the floor is in doubt:
-a read first waits for a seal that is later than the start of the doubt by the id skew, as in [B167](B167-restored-read-floor.md). A missing file is in doubt too, unless the folder is known to be new, as in B85.
-
-## Cost
-
-The first read after a reboot, in a new container or in a moved folder waits about 5 s, and every read does where `/dev/shm` cannot be written. If a whole local network is put back to an older copy,
-its folder's reads wait until the ledger is as high again as they have seen it, or until the next boot.
+The first fix noted the floor in `/dev/shm`, and waited 5 s for a newer seal where that note was missing. It went with the other detectors of restores.
+Now every command that shows a reading first asks the executors for their logs' tips, and [the highest of nine](../payment-keys.md#where-the-build-left-the-first-sketch) is above all that was saved.
 
 ## Tests
 
-`RememberedFloorTest.aRestoredFileDoesNotLowerTheFloor` was expected to fail, and now passes. Two more cases there have the doubt, and
-`RestoredJournalsIT.aFolderThatWasRestoredElsewhereReadsOnlyUnderASealFromAfterTheRestore` has the wait, on real processes.
-
-## Attempts to break it
-
-A note that root had made counted for nobody ([B301](B301-roots-note-counts-for-nobody.md)). A real local network was stopped, moved and resumed, and then read and paid as before. A snapshot of the machine's memory takes the note back too, which is B85.
+`PresentHeightTest` has the rule, with four liars and four laggards.

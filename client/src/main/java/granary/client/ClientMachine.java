@@ -17,6 +17,7 @@ import granary.client.peer.WatchCounter;
 import granary.client.read.FeedPageReader;
 import granary.client.read.IndexerClient;
 import granary.client.read.KeyLogReader;
+import granary.client.read.PresentHeight;
 import granary.client.read.RangeQuery;
 import granary.client.read.RecordReader;
 import granary.client.read.RefusalReader;
@@ -33,6 +34,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.LaneShared;
@@ -87,6 +89,7 @@ public final class ClientMachine implements Machine {
     private final StatementAssembler statements;
     private final VerifiedReader reads;
     private final RefusalReader refusals;
+    private final PresentHeight present;
 
     /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
@@ -125,6 +128,7 @@ public final class ClientMachine implements Machine {
         keyLogServers = new IndexerClient(genesis, member, host, peerHealth, FIRST_KEY_LOG_REQUEST);
         keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
+        present = new PresentHeight(verifier, host, responseVerifier, peerHealth, floor);
         refusals = new RefusalReader(genesis.execution(), host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
     }
@@ -206,6 +210,11 @@ public final class ClientMachine implements Machine {
         return floor.height();
     }
 
+    /** Serves {@link GranaryClient#raiseFloorToPresent}. */
+    public void raiseFloorToPresent(long timeoutMillis, Consumer<Optional<Long>> answer) {
+        present.raiseFloor(bounded(timeoutMillis), answer);
+    }
+
     /** Restores the floor that the same reader had reached in an earlier process. */
     public void raiseFloor(long height) {
         floor.raise(height);
@@ -238,6 +247,7 @@ public final class ClientMachine implements Machine {
             indexers.connected(node);
             keyLogServers.connected(node);
             refusals.connected(node);
+            present.connected(node);
         }
     }
 
@@ -278,6 +288,7 @@ public final class ClientMachine implements Machine {
             case ClientMessage.Displaced(var displacement) ->
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
+            case ChainMessage.Tip tip -> present.reply(executor, tip);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply ->
                 (reply.request() < FIRST_KEY_LOG_REQUEST ? indexers : keyLogServers).reply(executor, reply);

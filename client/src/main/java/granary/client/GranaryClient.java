@@ -252,6 +252,14 @@ public final class GranaryClient implements AutoCloseable {
         return freshReads.get();
     }
 
+    /**
+     * Raises the floor above all that anybody has seen saved so far, and returns it. A process that has no floor of its
+     * own calls this before its first read. It times out unless as many executors answer as saving needs.
+     */
+    public CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
+        return proven(timeout, ClientMachine::raiseFloorToPresent);
+    }
+
     /** Restores the floor that the same reader had reached in an earlier process. It binds every later read. */
     public void raiseFloor(long height) {
         hosted.post(machine -> machine.raiseFloor(height));

@@ -23,6 +23,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -52,6 +53,10 @@ public final class ClientSession implements AutoCloseable {
     private final Map<KeyLog, PaymentKeys> keyLogs = new EnumMap<>(KeyLog.class);
     private long floorHeight;
     private boolean warned;
+
+    /** The folder may be a copy, which has lost the floor's later rises. So the executors are asked for one too. */
+    private volatile boolean floorIsPresent = true;
+
     private @Nullable GranaryClient nearby;
     private @Nullable GranaryClient everywhere;
 
@@ -61,9 +66,10 @@ public final class ClientSession implements AutoCloseable {
 
     public ClientSession(LedgerAccess ledger, int member) {
         this(ledger, member, _ -> true);
+        floorIsPresent = false;
     }
 
-    /** The session dials only the nodes that are allowed. */
+    /** Makes a session that dials only the nodes that are allowed, and whose reads only prepare a transaction. */
     public ClientSession(LedgerAccess ledger, int member, Predicate<NodeId> allowed) {
         this.allowed = allowed;
         this.ledger = ledger;
@@ -112,7 +118,9 @@ public final class ClientSession implements AutoCloseable {
      * Reads at or above the folder's floor, and then raises the floor. Returns empty if no answer was proven in time.
      */
     public <T> Optional<T> read(Duration timeout, Query<T> query) {
-        Optional<T> answer = askOnce(timeout, query);
+        Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
+        floorIsPresent = floorIsPresent || raiseFloorToPresent(timeout);
+        Optional<T> answer = floorIsPresent ? askOnce(timeLeft.get(), query) : Optional.empty();
         answer.ifPresent(_ -> remember(highestSeen()));
         return answer;
     }
@@ -183,7 +191,7 @@ public final class ClientSession implements AutoCloseable {
         if (height > floorHeight) {
             floor.raise(height);
             floorHeight = height;
-            clients().forEach(client -> client.raiseFloor(height));
+            raiseClients(height);
         }
     }
 
@@ -204,6 +212,16 @@ public final class ClientSession implements AutoCloseable {
     public void close() {
         keyLogs.values().forEach(PaymentKeys::close);
         runtime.close();
+    }
+
+    private boolean raiseFloorToPresent(Duration timeout) {
+        Optional<Long> present = askOnce(timeout, GranaryClient::raiseFloorToPresent);
+        present.ifPresent(this::raiseClients);
+        return present.isPresent();
+    }
+
+    private synchronized void raiseClients(long height) {
+        clients().forEach(client -> client.raiseFloor(height));
     }
 
     private <T> Optional<T> askOnce(Duration timeout, Query<T> query) {
@@ -240,7 +258,9 @@ public final class ClientSession implements AutoCloseable {
             return everywhere;
         }
         if (nearby == null) {
-            nearby = connect(GranaryClient.firstChoices(ledger.genesis(), member)::contains);
+            Set<NodeId> first = GranaryClient.firstChoices(ledger.genesis(), member);
+            boolean needsAllExecutors = !floorIsPresent;
+            nearby = connect(node -> first.contains(node) || (needsAllExecutors && node.layer() == Layer.EXECUTION));
         }
         return nearby;
     }
@@ -255,7 +275,7 @@ public final class ClientSession implements AutoCloseable {
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
         var client = GranaryClient.connect(runtime, verifier, member, ledger.clientKey(member), dialed.and(allowed));
-        client.raiseFloor(floorHeight);
+        client.raiseFloor(Math.max(floorHeight, highestSeen()));
         return client;
     }
 }

@@ -17,6 +17,8 @@ public interface KeyLedger {
 
     long floor();
 
+    CompletableFuture<Long> raiseFloorToPresent(Duration timeout);
+
     static KeyLedger of(GranaryClient client) {
         return new KeyLedger() {
             @Override
@@ -33,6 +35,11 @@ public interface KeyLedger {
             @Override
             public long floor() {
                 return client.floor();
+            }
+
+            @Override
+            public CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
+                return client.raiseFloorToPresent(timeout);
             }
         };
     }

@@ -6,10 +6,10 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.transaction.Transaction;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -21,11 +21,6 @@ import java.util.function.Supplier;
 public final class PaymentKeys implements AutoCloseable {
     /** A note under this key says that the log has all that the member paid under release 0.2. */
     public static final PaymentKey UPGRADED = new PaymentKey(0, 0);
-
-    /** How long {@link #viewNow} waits for a ledger whose time is behind the local clock. */
-    private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
-
-    private static final SecureRandom RANDOM = new SecureRandom();
 
     private final KeyLedger ledger;
     private final Claimant claimant;
@@ -94,18 +89,10 @@ public final class PaymentKeys implements AutoCloseable {
         return follower.await(view -> view.height() >= floor, timeLeft).orElseThrow(follower::unanswered);
     }
 
-    /**
-     * Returns a view of a block that is dated after this call began, so that it also reflects what the member's other
-     * processes have reported. That takes about one block, and rests on the local clock: {@link #barrier} does not.
-     */
+    /** Returns a view that reflects all that anybody has seen saved, the member's other processes included. */
     public KeyView viewNow(Supplier<Duration> timeLeft) {
-        long nowMillis = System.currentTimeMillis();
-        KeyView first = view(timeLeft);
-        Duration left = timeLeft.get();
-        return follower.await(
-                        view -> view.timeMillis() >= nowMillis && view.height() >= first.height(),
-                        within(left.compareTo(CLOCK_PATIENCE) < 0 ? left : CLOCK_PATIENCE))
-                .orElseGet(() -> view(timeLeft));
+        var _ = barrier(timeLeft);
+        return view(timeLeft);
     }
 
     /**
@@ -137,16 +124,13 @@ public final class PaymentKeys implements AutoCloseable {
                         .toList()));
     }
 
-    /**
-     * Writes a note under a new key, and returns its height. That is above every block that was final when this call
-     * began, and it becomes the client's floor.
-     */
+    /** Raises the client's floor above all that anybody has seen saved so far, and returns it. */
     public long barrier(Supplier<Duration> timeLeft) {
-        var note = KeyedNote.cancelling(new PaymentKey(RANDOM.nextLong(), RANDOM.nextLong()));
-        if (write(List.of(note), timeLeft).getFirst() instanceof KeyAnswer.Used used) {
-            return used.use().height();
+        try {
+            return ledger.raiseFloorToPresent(timeLeft.get()).join();
+        } catch (CompletionException _) {
+            throw new TradeException(TradeException.Reason.UNANSWERED, "too few executors answered in time");
         }
-        throw new TradeException(TradeException.Reason.UNANSWERED, "the ledger saved nothing in time");
     }
 
     @Override

@@ -1,5 +1,6 @@
 package granary.client.peer;
 
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.message.ClientMessage.BlockResults;
@@ -58,6 +59,10 @@ public final class DecodedSize {
     public static long of(KeyLogPage page) {
         long hashes = (long) page.before().peaks().size() + page.later().size();
         return page.uses().bytes().length() + (long) Integer.BYTES * page.uses().count() + HASH_BYTES * hashes;
+    }
+
+    public static long of(VoteCertificate certificate) {
+        return RECORD_BYTES + NAME_BYTES * certificate.voters().count();
     }
 
     static long of(Seal seal) {

@@ -65,6 +65,12 @@ final class FakeKeyLedger implements KeyLedger {
         return floor;
     }
 
+    @Override
+    public synchronized CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
+        floor = height;
+        return CompletableFuture.completedFuture(floor);
+    }
+
     synchronized void hold() {
         holding = true;
     }

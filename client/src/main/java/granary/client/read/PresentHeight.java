@@ -1,0 +1,158 @@
+package granary.client.read;
+
+import granary.client.peer.Backoff;
+import granary.client.peer.DecodedSize;
+import granary.client.peer.Floor;
+import granary.client.peer.PeerHealth;
+import granary.client.peer.ResponseVerifier;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage.Tip;
+import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Raises the floor above all that anybody has seen saved, with no memory and no clock. A saved block is in the logs of
+ * n − f executors, so an honest one of those is among any n − f that name their last block. A liar can only understate
+ * its own, since a block counts only with its finalization.
+ *
+ * <p>One round of questions is open at a time. A caller that comes during a round waits for the next.
+ */
+public final class PresentHeight {
+    private static final long REPEAT_MILLIS = 500;
+
+    private static final class Caller {
+        private final Consumer<Optional<Long>> answer;
+        private Clock.Timer deadline = Clock.Timer.NONE;
+
+        Caller(Consumer<Optional<Long>> answer) {
+            this.answer = answer;
+        }
+    }
+
+    private final Verifier verifier;
+    private final Committee executors;
+    private final Host host;
+    private final ResponseVerifier checks;
+    private final PeerHealth peerHealth;
+    private final Floor floor;
+    private final List<Caller> inRound = new ArrayList<>();
+    private final List<Caller> waiting = new ArrayList<>();
+    private final BitSet counted = new BitSet();
+
+    /** By executor, the requests that it has not answered. A late answer to one of those is not held against it. */
+    private final long[] owed;
+
+    private long round;
+    private long highest;
+    private Clock.Timer repeat = Clock.Timer.NONE;
+
+    public PresentHeight(Verifier verifier, Host host, ResponseVerifier checks, PeerHealth peerHealth, Floor floor) {
+        this.verifier = verifier;
+        this.host = host;
+        this.checks = checks;
+        this.peerHealth = peerHealth;
+        this.floor = floor;
+        executors = verifier.genesis().execution();
+        owed = new long[executors.size()];
+    }
+
+    /** The answer is the new floor, or empty if too few executors answered in time. */
+    public void raiseFloor(long timeoutMillis, Consumer<Optional<Long>> answer) {
+        var caller = new Caller(answer);
+        waiting.add(caller);
+        caller.deadline = host.clock().after(timeoutMillis, () -> {
+            inRound.remove(caller);
+            waiting.remove(caller);
+            beginIfIdle();
+            answer.accept(Optional.empty());
+        });
+        beginIfIdle();
+    }
+
+    public void reply(NodeId executor, Tip tip) {
+        if (owed[executor.index()] == 0) {
+            host.network().unwanted(executor);
+            return;
+        }
+        owed[executor.index()]--;
+        VoteCertificate finalization = tip.finalization();
+        BlockHeader header = tip.header();
+        if (finalization == null || header.height() <= highest) {
+            count(executor, tip.nonce());
+            return;
+        }
+        checks.run(
+                executor,
+                DecodedSize.of(finalization),
+                () -> tip.nonce() == round,
+                () -> verifier.ordering().finalized(header, finalization),
+                verdict -> {
+                    if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
+                        peerHealth.ban(executor, fault);
+                    } else {
+                        highest = Math.max(highest, header.height());
+                        count(executor, tip.nonce());
+                    }
+                });
+    }
+
+    public void connected(NodeId executor) {
+        send(executor);
+    }
+
+    private void count(NodeId executor, long nonce) {
+        if (nonce != round || inRound.isEmpty()) {
+            return;
+        }
+        counted.set(executor.index());
+        if (counted.cardinality() >= executors.liveQuorum()) {
+            floor.raise(highest);
+            List<Caller> served = List.copyOf(inRound);
+            inRound.clear();
+            beginIfIdle();
+            for (Caller caller : served) {
+                caller.deadline.cancel();
+                caller.answer.accept(Optional.of(floor.height()));
+            }
+        }
+    }
+
+    private void beginIfIdle() {
+        if (inRound.isEmpty()) {
+            repeat.cancel();
+            round++;
+            counted.clear();
+            inRound.addAll(waiting);
+            waiting.clear();
+            ask(0);
+        }
+    }
+
+    private void ask(int tries) {
+        if (!inRound.isEmpty()) {
+            executors.nodes().forEach(this::send);
+            repeat = host.clock().after(Backoff.millisAfter(REPEAT_MILLIS, tries), () -> ask(tries + 1));
+        }
+    }
+
+    private void send(NodeId executor) {
+        if (!inRound.isEmpty()
+                && !counted.get(executor.index())
+                && host.network().isConnected(executor)) {
+            owed[executor.index()]++;
+            host.network().send(executor, new TipRequest(round));
+        }
+    }
+}
