@@ -141,9 +141,11 @@ public final class FileRun {
 
     /** Returns the history after one try. Another process may have opened that version, or paid a row that the file lacks. */
     private RunHistory openNextVersion(RunHistory seen) {
-        var _ = log.write(seen.unused().stream()
-                .map(item -> new KeyedNote(item, KeyedNote.NO_CONTENT, WITHDRAWN))
-                .toList());
+        var _ = log.write(
+                seen.unused().stream()
+                        .map(item -> new KeyedNote(item, KeyedNote.NO_CONTENT, WITHDRAWN))
+                        .toList(),
+                _ -> {});
         RunHistory closed = runs.history(name, log.view());
         boolean retries = isRetry(closed);
         RunRows.Match match = rows.match(standing(closed, retries));

@@ -9,15 +9,20 @@ import granary.client.keys.PaymentSecret;
 import granary.client.upgrade.OldIds;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.keys.PaymentKey;
+import granary.protocol.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 
 /** A member's runs. The methods block, and throw as those of {@link PaymentKeys} do. */
 public final class PaymentRuns {
+    /** A cancellation has at most this many notes in memory. */
+    public static final int CANCELLED_AT_ONCE = 4096;
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     private final RunLog log;
@@ -33,6 +38,17 @@ public final class PaymentRuns {
         log = new RunLog(keys, timeout);
         names = new RunKeys(PaymentSecret.of(claimant.genesis(), claimant.memberKey()));
         oldIds = OldIds.ofMember(claimant.genesis(), claimant.memberKey(), OldRuns.ID_KIND);
+    }
+
+    private PaymentRuns(RunLog log, RunKeys names, OldIds oldIds) {
+        this.log = log;
+        this.names = names;
+        this.oldIds = oldIds;
+    }
+
+    /** Returns the same runs with another timeout, without asking the member's key for its secrets again. */
+    public PaymentRuns within(Duration timeout) {
+        return new PaymentRuns(new RunLog(log.keys(), timeout), names, oldIds);
     }
 
     public static String requireName(String name) {
@@ -60,7 +76,7 @@ public final class PaymentRuns {
      */
     public boolean mayHaveSent(Optional<String> name, String source, List<Payment> payments) {
         KeyView view = log.view();
-        return name.map(given -> history(given, view).exists())
+        return name.map(given -> outline(given, view).exists())
                 .orElseGet(() -> view.find(names.source(source)).isPresent()
                         || payments.stream()
                                 .anyMatch(payment ->
@@ -73,27 +89,38 @@ public final class PaymentRuns {
     }
 
     public RunStatus status(String name) {
-        return RunStatus.of(requireName(name), history(name, log.viewNow()));
+        return status(requireName(name), log.viewNow());
     }
 
     /** Ends the run for good, whether or not it has begun. Rows that it has paid stay paid, and no other can be. */
     public RunStatus cancel(String name) {
-        RunHistory history = history(requireName(name), log.viewNow());
-        while (!history.cancelled()) {
-            var _ = log.write(KeyedNote.cancelling(
-                    names.version(history.id(), history.versions().size())));
-            history = history(name, log.view());
+        return cancel(name, _ -> {});
+    }
+
+    /** @param signed is shown the notes before they are sent */
+    public RunStatus cancel(String name, Consumer<List<Transaction>> signed) {
+        RunOutline run = outline(requireName(name), log.viewNow());
+        while (!run.cancelled()) {
+            var _ = log.write(List.of(KeyedNote.cancelling(run.nextVersion())), signed);
+            run = outline(name, log.view());
         }
-        var _ = log.write(history.unused().stream().map(KeyedNote::cancelling).toList());
-        return RunStatus.of(name, history(name, log.view()));
+        run.lastItems()
+                .map(KeyedNote::cancelling)
+                .gather(Gatherers.windowFixed(CANCELLED_AT_ONCE))
+                .forEachOrdered(notes -> log.write(notes, signed));
+        return status(name, log.view());
     }
 
     RunHistory history(String name, KeyView view) {
-        return RunHistory.read(names.run(name), oldRun(name), names, view);
+        return RunHistory.read(outline(name, view), view);
     }
 
-    private PaymentKey oldRun(String name) {
-        return names.oldRun(OldRuns.fingerprintOf(name, oldIds));
+    private RunStatus status(String name, KeyView view) {
+        return RunStatus.read(name, outline(name, view), view);
+    }
+
+    private RunOutline outline(String name, KeyView view) {
+        return RunOutline.read(names.run(name), names.oldRun(OldRuns.fingerprintOf(name, oldIds)), names, view);
     }
 
     RunLog log() {

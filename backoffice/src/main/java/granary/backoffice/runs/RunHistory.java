@@ -17,26 +17,17 @@ import java.util.Optional;
  * @param old what release 0.2 did in this run
  */
 record RunHistory(PaymentKey id, List<RowOutcome> old, List<RunVersion> versions, boolean cancelled, long height) {
-    /**
-     * A view may gain uses while it is read. So the versions are found first and their items then, and a version is never
-     * seen without the uses that had to come before it.
-     */
-    static RunHistory read(PaymentKey named, PaymentKey oldRun, RunKeys names, KeyView view) {
-        // An old run may have had two names, and goes on as one run under either.
-        boolean isOld = view.find(names.oldPart(oldRun, 0)).isPresent()
-                && view.find(names.version(named, 0)).isEmpty();
-        PaymentKey id = isOld ? oldRun : named;
-        var openings = new ArrayList<RunVersion.Opening>();
-        Optional<KeyUse> next = view.find(names.version(id, 0));
-        while (next.flatMap(RunVersion.Opening::in).isPresent()) {
-            openings.add(next.flatMap(RunVersion.Opening::in).orElseThrow());
-            next = view.find(names.version(id, openings.size()));
-        }
+    static RunHistory read(RunOutline outline, KeyView view) {
         var versions = new ArrayList<RunVersion>();
-        for (RunVersion.Opening opening : openings) {
-            versions.add(RunVersion.read(names.version(id, versions.size()), opening, names, view));
+        for (RunVersion.Opening opening : outline.openings()) {
+            List<PaymentKey> items = outline.items(versions.size()).toList();
+            versions.add(new RunVersion(
+                    opening, items, items.stream().map(view::find).toList()));
         }
-        return new RunHistory(id, oldOutcomes(oldRun, names, view), versions, next.isPresent(), view.height());
+        Map<TransactionKey, RowOutcome> old = new LinkedHashMap<>();
+        outline.oldOutcomes(view)
+                .forEach(one -> old.merge(one.transaction(), one, (first, second) -> first.anyMemo() ? second : first));
+        return new RunHistory(outline.id(), List.copyOf(old.values()), versions, outline.cancelled(), view.height());
     }
 
     boolean exists() {
@@ -90,22 +81,5 @@ record RunHistory(PaymentKey id, List<RowOutcome> old, List<RunVersion> versions
                 all,
                 cancelled || later.notes().anyMatch(Note.Cancelled.class::isInstance),
                 learnt.values().stream().mapToLong(KeyUse::height).reduce(height, Math::max));
-    }
-
-    /** Parts may overlap, and an import that was killed leaves one with gaps. */
-    private static List<RowOutcome> oldOutcomes(PaymentKey oldRun, RunKeys names, KeyView view) {
-        Map<TransactionKey, RowOutcome> found = new LinkedHashMap<>();
-        for (int number = 0; ; number++) {
-            PaymentKey part = names.oldPart(oldRun, number);
-            if (!(view.find(part).flatMap(Note::in).orElse(null) instanceof Note.Opened(int count))) {
-                return List.copyOf(found.values());
-            }
-            for (int position = 0; position < count; position++) {
-                view.find(names.item(part, position))
-                        .flatMap(RowOutcome::in)
-                        .ifPresent(outcome -> found.merge(
-                                outcome.transaction(), outcome, (first, second) -> first.anyMemo() ? second : first));
-            }
-        }
     }
 }

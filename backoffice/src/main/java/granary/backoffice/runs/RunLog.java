@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -78,20 +79,26 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
         return uses;
     }
 
-    /** Writes each note unless its key has been used, and returns what each key was used by. */
-    Map<PaymentKey, KeyUse> write(List<KeyedNote> notes) {
-        return useAll(
-                notes.stream().map(KeyedNote::key).toList(),
-                (attempt, start) -> attempt.signNotes(attempt.open().stream()
-                        .map(index -> {
-                            KeyedNote note = notes.get(start + index);
-                            return attempt.note(index, note.fingerprint(), List.of(), note.note());
-                        })
-                        .toList()));
+    /**
+     * Writes each note unless its key has been used, and returns what each key was used by.
+     *
+     * @param signed is shown the notes before they are sent
+     */
+    Map<PaymentKey, KeyUse> write(List<KeyedNote> notes, Consumer<List<Transaction>> signed) {
+        return useAll(notes.stream().map(KeyedNote::key).toList(), (attempt, start) -> {
+            List<Transaction> some = attempt.signNotes(attempt.open().stream()
+                    .map(index -> {
+                        KeyedNote note = notes.get(start + index);
+                        return attempt.note(index, note.fingerprint(), List.of(), note.note());
+                    })
+                    .toList());
+            signed.accept(some);
+            return some;
+        });
     }
 
     KeyUse write(KeyedNote note) {
-        return Objects.requireNonNull(write(List.of(note)).get(note.key()));
+        return Objects.requireNonNull(write(List.of(note), _ -> {}).get(note.key()));
     }
 
     /** Returns once every one of the keys is used. Those that were free then have the owner as their fingerprint. */

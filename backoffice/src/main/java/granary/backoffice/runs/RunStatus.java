@@ -1,9 +1,16 @@
 package granary.backoffice.runs;
 
+import granary.client.keys.KeyView;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What has become of a run, counted in the rows of the file that it was last given.
@@ -27,26 +34,68 @@ public record RunStatus(
         }
     }
 
-    static RunStatus of(String name, RunHistory history) {
-        List<RowOutcome> outcomes = history.outcomes();
-        int settled = (int) outcomes.stream().filter(RowOutcome::isSettled).count();
-        int rows = history.last().map(last -> last.opening().rows()).orElse(outcomes.size());
-        int unused = history.unused().size();
-        int withdrawn = history.last().map(last -> (int) last.notes().count()).orElse(0);
-        int cancelled = history.cancelled() ? withdrawn : 0;
-        int open = unused + withdrawn - cancelled;
+    private enum Item {
+        UNUSED,
+        /** A note has withdrawn or cancelled it. */
+        TAKEN,
+        SETTLED,
+        REFUSED
+    }
+
+    /** It counts the items as it reads them, so that a gateway can answer for a run of any size. */
+    static RunStatus read(String name, RunOutline run, KeyView view) {
+        int versions = run.openings().size();
+        Map<Item, Integer> last = count(run.lastItems(), view);
+        int settled = countOld(run, view, RowOutcome::isSettled)
+                + last.getOrDefault(Item.SETTLED, 0)
+                + IntStream.range(0, versions - 1)
+                        .map(version -> count(run.items(version), view).getOrDefault(Item.SETTLED, 0))
+                        .sum();
+        int rows = versions == 0
+                ? countOld(run, view, _ -> true)
+                : run.openings().getLast().rows();
+        int taken = last.getOrDefault(Item.TAKEN, 0);
+        int cancelled = run.cancelled() ? taken : 0;
+        int open = last.getOrDefault(Item.UNUSED, 0) + taken - cancelled;
         State state;
         if (open > 0) {
             state = State.UNFINISHED;
-        } else if (history.cancelled()) {
+        } else if (run.cancelled()) {
             state = State.CANCELLED;
-        } else if (history.last().isPresent()) {
+        } else if (versions > 0) {
             state = State.FINISHED;
         } else {
-            state = history.exists() ? State.IMPORTED : State.UNUSED;
+            state = run.exists() ? State.IMPORTED : State.UNUSED;
         }
         return new RunStatus(
-                name, state, rows, settled, rows - settled - open - cancelled, open, cancelled, history.height());
+                name, state, rows, settled, rows - settled - open - cancelled, open, cancelled, view.height());
+    }
+
+    /** Whether a cancellation found that the run had paid, and had nothing left to pay. */
+    public boolean hadFinished() {
+        return cancelled == 0 && settled > 0;
+    }
+
+    private static Map<Item, Integer> count(Stream<PaymentKey> items, KeyView view) {
+        return items.map(view::find).collect(Collectors.toMap(RunStatus::itemOf, _ -> 1, Integer::sum));
+    }
+
+    private static Item itemOf(Optional<KeyUse> use) {
+        return use.map(used -> RowOutcome.in(used)
+                        .map(outcome -> outcome.isSettled() ? Item.SETTLED : Item.REFUSED)
+                        .orElse(Item.TAKEN))
+                .orElse(Item.UNUSED);
+    }
+
+    private static int countOld(RunOutline run, KeyView view, Predicate<RowOutcome> counted) {
+        long[] hashes = run.oldOutcomes(view)
+                .filter(counted)
+                .mapToLong(outcome -> outcome.transaction().bodyHash().word0())
+                .sorted()
+                .toArray();
+        return (int) IntStream.range(0, hashes.length)
+                .filter(index -> index == 0 || hashes[index] != hashes[index - 1])
+                .count();
     }
 
     /** Returns the fields as the commands and the gateway show them. */

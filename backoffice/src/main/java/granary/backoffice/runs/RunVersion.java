@@ -1,6 +1,5 @@
 package granary.backoffice.runs;
 
-import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.protocol.codec.Bytes;
@@ -46,13 +45,6 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
                     .toArray();
             return new KeyedNote(key, file, new Note.Other(Bytes.wrap(content)));
         }
-    }
-
-    static RunVersion read(PaymentKey key, Opening opening, RunKeys names, KeyView view) {
-        List<PaymentKey> items = IntStream.range(0, opening.items())
-                .mapToObj(position -> names.item(key, position))
-                .toList();
-        return new RunVersion(opening, items, items.stream().map(view::find).toList());
     }
 
     /** Returns the positions of the items that may still be paid. */

@@ -20,7 +20,7 @@ record RunSubject(String name) implements PaymentSubject {
     @Override
     public int cancel(Context context) {
         RunStatus status = print(runs(context).cancel(name), context);
-        return status.cancelled() == 0 && status.settled() > 0 ? ExitCode.REFUSED : ExitCode.DONE;
+        return status.hadFinished() ? ExitCode.REFUSED : ExitCode.DONE;
     }
 
     private static PaymentRuns runs(Context context) {

@@ -1,0 +1,73 @@
+package granary.backoffice.runs;
+
+import granary.client.keys.KeyView;
+import granary.client.keys.Note;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A run's versions, without their items, of which there may be millions. A view may gain uses while it is read, so the
+ * versions are found first, and none is seen without the uses that had to come before it.
+ *
+ * @param oldParts how many outcomes each part that was imported from release 0.2 has
+ */
+record RunOutline(
+        RunKeys names,
+        PaymentKey id,
+        PaymentKey oldRun,
+        List<Integer> oldParts,
+        List<RunVersion.Opening> openings,
+        boolean cancelled) {
+    static RunOutline read(PaymentKey named, PaymentKey oldRun, RunKeys names, KeyView view) {
+        var oldParts = new ArrayList<Integer>();
+        while (view.find(names.oldPart(oldRun, oldParts.size()))
+                        .flatMap(Note::in)
+                        .orElse(null)
+                instanceof Note.Opened(int count)) {
+            oldParts.add(count);
+        }
+        // An old run may have had two names, and goes on as one run under either.
+        PaymentKey id =
+                !oldParts.isEmpty() && view.find(names.version(named, 0)).isEmpty() ? oldRun : named;
+        var openings = new ArrayList<RunVersion.Opening>();
+        Optional<KeyUse> next = view.find(names.version(id, 0));
+        while (next.flatMap(RunVersion.Opening::in).isPresent()) {
+            openings.add(next.flatMap(RunVersion.Opening::in).orElseThrow());
+            next = view.find(names.version(id, openings.size()));
+        }
+        return new RunOutline(names, id, oldRun, oldParts, openings, next.isPresent());
+    }
+
+    boolean exists() {
+        return cancelled || !openings.isEmpty() || !oldParts.isEmpty();
+    }
+
+    PaymentKey nextVersion() {
+        return names.version(id, openings.size());
+    }
+
+    Stream<PaymentKey> items(int version) {
+        return itemsOf(names.version(id, version), openings.get(version).items());
+    }
+
+    Stream<PaymentKey> lastItems() {
+        return openings.isEmpty() ? Stream.empty() : items(openings.size() - 1);
+    }
+
+    /** One transaction may be in several parts, and an import that was killed leaves a part with gaps. */
+    Stream<RowOutcome> oldOutcomes(KeyView view) {
+        return IntStream.range(0, oldParts.size())
+                .boxed()
+                .flatMap(part -> itemsOf(names.oldPart(oldRun, part), oldParts.get(part)))
+                .flatMap(item -> view.find(item).flatMap(RowOutcome::in).stream());
+    }
+
+    private Stream<PaymentKey> itemsOf(PaymentKey whole, int count) {
+        return IntStream.range(0, count).mapToObj(position -> names.item(whole, position));
+    }
+}
