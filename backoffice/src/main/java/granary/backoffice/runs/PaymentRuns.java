@@ -97,7 +97,7 @@ public final class PaymentRuns {
         return cancel(name, _ -> {});
     }
 
-    /** @param signed is shown the notes before they are sent */
+    /** Cancels likewise, and shows {@code signed} the notes before they are sent. */
     public RunStatus cancel(String name, Consumer<List<Transaction>> signed) {
         RunOutline run = outline(requireName(name), log.viewNow());
         while (!run.cancelled()) {

@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -134,14 +134,14 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
 
     /** The wait for the first signatures is not the ledger's, so the timeout starts again after them. */
     private Map<PaymentKey, KeyUse> useLot(List<PaymentKey> lot, Function<Attempt, List<Transaction>> sign) {
-        var timeLeft = new AtomicReference<>(PaymentKeys.within(timeout));
+        var startNanos = new AtomicLong(System.nanoTime());
         var signedOnce = new AtomicBoolean();
         List<KeyAnswer> answers;
         try {
-            answers = keys.use(lot, () -> timeLeft.get().get(), attempt -> {
+            answers = keys.use(lot, () -> timeout.minusNanos(System.nanoTime() - startNanos.get()), attempt -> {
                 List<Transaction> signed = sign.apply(attempt);
                 if (!signedOnce.getAndSet(true)) {
-                    timeLeft.set(PaymentKeys.within(timeout));
+                    startNanos.set(System.nanoTime());
                 }
                 return signed;
             });
