@@ -12,15 +12,16 @@ The real question was how a second run tells an account that the first run impor
 | A marker with the file's hash. With it, an existing account counts as imported | The first plan. An account that somebody opened between two runs would be skipped in silence, with its balance never issued. And correcting one row changes the hash |
 | Compare the account with its row | Its balance and keys may have changed since, rightly |
 | Read each account's first entries | It needs an indexer, and a statement for each of a million accounts |
-| **The journal that `pay` uses: what was signed, and its verified outcome** | Chosen. A row is imported if a settled transaction of this folder has exactly that row, so files may be edited or split. It costs 128 bytes a row. Losing it makes rows bad, and never issues anything |
+| A journal of what was signed, and its verified outcome | Release 0.2, at 128 bytes a row. From another folder, or after a restore, every imported row was bad |
+| **A [payment key](payment-keys.md) for each row, as a guard of its transaction** | Chosen. It is used only if the row settles, and every folder sees it, so files may be edited, split or moved. A claim has eight keys, and a refusal uses the first, so a transaction has seven rows where it had 16 |
 
-A transaction has 16 rows, and one signature covers 32 transactions, so an HSM signs once for 512 rows with each key. The price is that a row which goes bad after the
-check takes 15 others with it until the next run. The highest serial goes first, because `account open` takes the number after the member's highest, and in rising order that
+One signature covers 128 transactions, so an HSM signs once for 896 rows with each key, and once more for the claims. A row which goes bad after the
+check takes six others with it until the next run. The highest serial goes first, because `account open` takes the number after the member's highest, and in rising order that
 is always the file's next row. A resumed run must then prove up to a million numbers absent. It reads the whole register for that, when this is cheaper than a read for each.
 
 ## Measured
 
-`scripts/measure-import`, once each: four members with 4 + 4 + 4 nodes on loopback, the default capacity, and one member with 1,000,000 accounts of 12.50 dollars under one key.
+`scripts/measure-import`, once each, with the journal of release 0.2: four members with 4 + 4 + 4 nodes on loopback, the default capacity, and one member with 1,000,000 accounts of 12.50 dollars under one key.
 The machine has 32 cores and was shared, with a load average of 40 to 87, so these times are pessimistic.
 
 | Importing | |

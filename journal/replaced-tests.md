@@ -1042,3 +1042,18 @@ These await a second reader.
 | `OrderingTakenOverTest.overAThird…CanHaveTheSameMoneySpentTwice` | The same attack, in which neither transfer may be saved |
 | `HistoryCheckerTest.savedWithOneNodeTooFew` and the campaign's `no-quorum-execution`, with nine executors away | Five away |
 | `OneChain`'s rule that a recovery gives up no block that was served | It gives up none that was attested, and orderers are held to their earlier votes |
+
+## `pay` and `account import` without journals
+
+No second reader has checked these yet. `Paying` and `RacingRuns` run in `SettlementIT`, on real nodes.
+
+| Deleted | Its promise is now tested by |
+|---|---|
+| `ForgottenRunsTest`, `MixedRestoreTest`, `FirstJournalTest`, and the cases of `pay` in `RestoredJournalsIT`: no copy of a folder pays again, or retries a refusal unasked | `Paying.severalFoldersAtOnceAndOneWithAnOldCachePayARunOnceAndAgree`, the deleted cache in `anEditedFilePaysOnlyItsNewRowsAndMayNotChangeOneThatWasPaid`, and `RacingRuns`, in which every process has a cache of its own |
+| `PaymentRunMatcherTest`: a file that may be an edit must name its run | `Paying.aCopyThatASpreadsheetOrAClerkHasChanged...`, `RacingRuns.ofTwoFormsOfAFile...` and `aRunThatWasGivenUp...`. They also demand that no name is advised |
+| `Paying.afterTheWindowOnlyWhatIsProvenToHaveExpired...`, which planted transactions in a journal | `RacingRuns.aRowThatWasTakenOutOfAKilledRunIsNeverPaid` and `anEditThatOvertakesSignedPayments...`. Expiry is in `PaymentKeysTest` |
+| `Paying.aProblemThatShowsOnlyAfterRowsWerePaid...` | Rows are checked only once now, before any is sent. `RacingRuns.anEditThatIsOvertakenByTheRowItChanged...` has the one problem that can still show late |
+| `Paying.aRowThatTheLedgerRefusedStaysRefusedUnlessItIsRetried` | `RacingRuns.aRefusalIsFinalInEveryProcess...` |
+| Two cases of `AccountImportIT` that planted a transaction in its journal | `twoImportsAtOnceFromTwoFolders...` and `aRowThatIsChangedWhileItsImportIsPaused...`. A changed row no longer waits for the old one to expire, since only one of them can open the account |
+| Five cases of `RememberedFloorTest`, and the restored floor in `RestoredJournalsIT` ([B197](bugs/B197-restored-floor-file.md)) | `StaleExecutorsIT.aFolderThatWasRestoredStillReflectsTheTransferThatItReported` |
+| Two cases of `ExitCodeTest` about folders that are known to be new | `aMistypedLineIsInDoubtSinceAnyFolderMayHavePaidItsFile` |

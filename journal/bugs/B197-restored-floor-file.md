@@ -18,4 +18,4 @@ Now every command that shows a reading first asks the executors for their logs' 
 
 ## Tests
 
-`PresentHeightTest` has the rule, with four liars and four laggards.
+`PresentHeightTest` has the rule, with four liars and four laggards. `StaleExecutorsIT` restores a floor beside stale executors.

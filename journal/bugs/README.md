@@ -282,6 +282,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B751](B751-next-months-rent-was-paid.md) | A new payment that reused an `EndToEndId` was told that it had been paid | fixed |
 | [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |
 | [B760](B760-amounts-that-read-two-ways.md) | An amount that could be read in two ways was guessed | fixed |
+| [B761](B761-runs-that-paid-twice.md) | `pay` paid a file twice, by a second folder or by a wrong guess | fixed |
 
 ## What the fixes cost together
 

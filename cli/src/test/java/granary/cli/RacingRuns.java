@@ -17,6 +17,7 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Processes of one member get in each other's way at chosen moments, on the network of {@link SettlementIT}, with accounts
@@ -121,6 +123,39 @@ abstract class RacingRuns {
                 .isEqualTo(1);
         assertThat(first.status("stopped").state()).isEqualTo(RunStatus.State.CANCELLED);
         assertThat(gains(209)).containsExactly(1L);
+    }
+
+    @Test
+    void theGatewayTellsOfARunAndCancelsWhatIsLeftOfIt() {
+        pay(named(first, "whole", row(218, 219, 1)));
+        pay(named(first, "half", row(218, 219, 2)));
+        killBeforeItsRows(named(first, "half", row(218, 219, 2), row(218, 219, 4)));
+        JsonNode status = granary.offline("status").done();
+
+        try (var gateway = new GatewayCaller(
+                status.get("gateway").stringValue(),
+                Path.of(status.get("gateway_token_file").stringValue()))) {
+            assertThat(gateway.get("/v1/runs/none")
+                            .problem("not-found")
+                            .get("height")
+                            .asLong())
+                    .isPositive();
+            assertThat(gateway.get("/v1/runs/no%20name").status()).isEqualTo(400);
+            assertThat(gateway.get("/v1/runs/half").ok().get("open").asInt()).isEqualTo(1);
+            assertThat(gateway.delete("/v1/runs/half").ok().get("cancelled").asInt())
+                    .isEqualTo(1);
+            assertThat(gateway.delete("/v1/runs/half").ok().get("settled").asInt())
+                    .isEqualTo(1);
+            assertThat(gateway.delete("/v1/runs/whole")
+                            .problem("key-used")
+                            .at("/run/settled")
+                            .asInt())
+                    .isEqualTo(1);
+        }
+
+        assertThat(pay(named(first, "half", row(218, 219, 2), row(218, 219, 4))).cancelled())
+                .isTrue();
+        assertThat(gains(219)).containsExactly(3L);
     }
 
     @Test

@@ -9,6 +9,8 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** All executors but one repeat old answers, which are truly sealed. Only the gateway's floor can tell against them. */
+/** All executors but one repeat old answers, which are truly sealed. Only the reader's floor can tell against them. */
 @Timeout(600)
 class StaleExecutorsIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(120);
@@ -43,6 +45,29 @@ class StaleExecutorsIT {
                     callerFor(granary.offline("gateway start").done())) {
                 assertThat(gateway.balance(PAYEE)).isEqualTo("1000005");
             }
+        } finally {
+            granary.offline("down").done();
+        }
+    }
+
+    @Test
+    void aFolderThatWasRestoredStillReflectsTheTransferThatItReported(@TempDir Path dir) throws IOException {
+        var granary = new Terminal(dir);
+        JsonNode status = granary.offline("up --liars --accounts 100").done();
+        try (LocalNetwork network = LocalNetwork.open(dir);
+                GatewayCaller gateway = callerFor(status)) {
+            List<NodeId> liars = network.genesis().execution().nodes().subList(0, 3);
+            granary.run("balance %d", PAYEE).done();
+            byte[] copy = Files.readAllBytes(dir.resolve("floor"));
+            liars.forEach(
+                    liar -> granary.offline("node lie %s stale-read", liar).done());
+            liars.forEach(liar -> awaitStaleAnswer(network, liar, gateway));
+            granary.run("transfer --from 1 --to %d --amount 5", PAYEE).done();
+
+            Files.write(dir.resolve("floor"), copy);
+
+            assertThat(granary.run("balance %d", PAYEE).done().get("balance").asLong())
+                    .isEqualTo(1_000_005);
         } finally {
             granary.offline("down").done();
         }

@@ -24,6 +24,7 @@ import granary.gateway.api.OutcomeLookups;
 import granary.gateway.api.PaymentFileRoutes;
 import granary.gateway.api.PaymentRoutes;
 import granary.gateway.api.RouteAllowances;
+import granary.gateway.api.RunRoutes;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
@@ -251,6 +252,7 @@ public final class Gateway implements AutoCloseable {
                         new FileLog(keys.of(KeyLog.FILES))),
                 new DraftRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
+                new RunRoutes(services),
                 new ConsoleRoutes(services),
                 new StateRoutes(services, scales),
                 new HistoryRoutes(services, scales, ibans));
