@@ -456,7 +456,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: gateway, instance: a}
             exp_annotations:
-              summary: "The gateway a cannot prove a fresh answer."
+              summary: "The gateway a cannot pay or prove a fresh answer."
               runbook: docs/operations.md#gateway-not-ready
       - {alertname: GranaryGatewayNotReady, eval_time: 20m}
 

@@ -196,7 +196,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The gateway {{ $labels.instance }} cannot prove a fresh answer."
+          summary: "The gateway {{ $labels.instance }} cannot pay or prove a fresh answer."
           runbook: docs/operations.md#gateway-not-ready
 
       - alert: GranaryGatewayFailing

@@ -1057,3 +1057,10 @@ No second reader has checked these yet. `Paying` and `RacingRuns` run in `Settle
 | Two cases of `AccountImportIT` that planted a transaction in its journal | `twoImportsAtOnceFromTwoFolders...` and `aRowThatIsChangedWhileItsImportIsPaused...`. A changed row no longer waits for the old one to expire, since only one of them can open the account |
 | Five cases of `RememberedFloorTest`, and the restored floor in `RestoredJournalsIT` ([B197](bugs/B197-restored-floor-file.md)) | `StaleExecutorsIT.aFolderThatWasRestoredStillReflectsTheTransferThatItReported` |
 | Two cases of `ExitCodeTest` about folders that are known to be new | `aMistypedLineIsInDoubtSinceAnyFolderMayHavePaidItsFile` |
+
+## The gateway's journal
+
+The journal and its detectors are gone, and so are `KeyMarkTest`, `GatewayTest`'s tests of the chosen journal and of `id:` keys, and the gateway's part of `UnreadableDataIT`.
+`ReplicasIT` and `ReplicasUnderFaultsIT` demand the first answer from restored, cloned and emptied folders. `RevocationTest` replaces `GatewayAccessTest`'s tests of marks and of the machine's memory.
+`GatewayIT.aBulkThatRanWhileTheGatewayWasDeadIsNotPaidAgain` became two tests, of a transfer that runs and of a bulk that is opened meanwhile, since no transfer of a bulk is sent before its opening is saved.
+`GatewayIT` no longer reads a floor from the disk, so `StaleExecutorsIT` alone shows that the floor binds after a kill. No second reader has checked these yet.

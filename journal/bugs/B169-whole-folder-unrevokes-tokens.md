@@ -1,5 +1,7 @@
 # B169: a restore of a member's whole folder makes revoked tokens valid again
 
+**Fixed in 0.3.0.** A revocation is now a note on the ledger, and a gateway serves tokens only under a recent view of those notes. Tests: `RevocationTest`, `ReplicasIT`. The rest describes the journals of 0.2.0.
+
 Found by a reviewer who was trying to break an earlier fix.
 
 **Fixed for a copy of the files, and for a snapshot of the disk within one boot. Open for a snapshot together with the loss of the machine's memory.**

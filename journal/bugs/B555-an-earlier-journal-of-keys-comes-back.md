@@ -1,5 +1,7 @@
 # B555: a journal of keys that came back after a new one was made paid a key twice
 
+**Fixed in 0.3.0.** There is no journal any more: all folders of a member share the keys on the ledger. Test: `ReplicasIT`. The rest describes the journals of 0.2.0.
+
 Found by a tester of the payers' fixes, on real processes.
 
 ## How it showed

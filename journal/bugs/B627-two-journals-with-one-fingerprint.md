@@ -1,5 +1,7 @@
 # B627: another gateway's payment under an equal key could pass for a gateway's own
 
+**Fixed in 0.3.0.** A key now has 128 bits, and all of a member's gateways share it by design. Test: `ReplicasUnderFaultsIT`. The rest describes the journals of 0.2.0.
+
 Found by a reviewer, in a reading of the second fix of [B555](B555-an-earlier-journal-of-keys-comes-back.md).
 
 ## How it showed

@@ -1,5 +1,7 @@
 # B85: a payer on a snapshot can sign again what the feeds have not shown it
 
+**Fixed in 0.3.0.** The ledger now knows each key, and a payer keeps only a cache of which any copy is a safe start. Tests: `ReplicasIT`, `ReplicasUnderFaultsIT`. The rest describes the journals of 0.2.0.
+
 Found by a developer, while fixing another bug.
 
 **Fixed for a snapshot of the disk. Open for a snapshot of the machine's memory.**

@@ -1,5 +1,7 @@
 # B86: a restored journal cannot recover a key or a file that moved nothing
 
+**Fixed in 0.3.0.** Whatever a payer reports as final, an expiry or a rejection included, is now a note under the key, so no restore forgets it. Test: `ReplicasIT`. The rest describes the journals of 0.2.0.
+
 Found by a developer, while fixing another bug.
 
 **Fixed for refusals. Open for what never reached the ledger, where no fix is possible.**

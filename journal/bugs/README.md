@@ -73,8 +73,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B75](B75-machine-snapshot.md) | An orderer whose whole machine goes back to a snapshot may vote twice | its harm is fixed |
 | [B76](B76-unsent-vote-resent.md) | A fenced orderer sent a stored vote that contradicted one that it had sent | fixed |
 | [B80](B80-memory-for-each-view.md) | An orderer's memory grew with the views since the last finalization | fixed |
-| [B85](B85-snapshot-of-a-payers-disk.md) | A payer on a snapshot can sign again what the feeds have not shown it | open, wholly or in part |
-| [B86](B86-forgotten-outcomes-that-moved-nothing.md) | A restored journal cannot recover a key or a file that moved nothing | open, wholly or in part |
+| [B85](B85-snapshot-of-a-payers-disk.md) | A payer on a snapshot can sign again what the feeds have not shown it | fixed |
+| [B86](B86-forgotten-outcomes-that-moved-nothing.md) | A restored journal cannot recover a key or a file that moved nothing | fixed |
 | [B95](B95-paid-payment-rejected-for-another-reason.md) | A payment that had been made was rejected as if it had not | fixed |
 | [B96](B96-description-forbids-a-members-lane.md) | The gateway's description forbade a batch from a member's own lane | fixed |
 | [B110](B110-report-used-twice.md) | The reports of a joint recovery could be used again, to fence an orderer too low | fixed |
@@ -96,7 +96,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B166](B166-another-memo-passes-for-paid.md) | After a restore, `pay` reported next month's file as paid | fixed |
 | [B167](B167-restored-read-floor.md) | A restored gateway could show an older state than it had shown before | fixed |
 | [B168](B168-restore-unrevokes-tokens.md) | A restore of `gateway/` made revoked tokens valid again | fixed |
-| [B169](B169-whole-folder-unrevokes-tokens.md) | A restore of a member's whole folder makes revoked tokens valid again | open, wholly or in part |
+| [B169](B169-whole-folder-unrevokes-tokens.md) | A restore of a member's whole folder makes revoked tokens valid again | fixed |
 | [B170](B170-forgotten-key-with-its-own-id.md) | A forgotten key whose caller chose the id could pay again under another id | fixed |
 | [B175](B175-failed-write-swallowed.md) | The XML writer went on after a failed write | fixed |
 | [B180](B180-resumed-from-memory.md) | A storage node that was resumed from a snapshot of its memory stayed `ready` | fixed |
@@ -204,7 +204,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B552](B552-a-log-cut-under-load.md) | A log that was cut under load went on taking confirmed writes | fixed |
 | [B553](B553-a-close-drops-a-lost-log.md) | An orderly stop threw away what a deleted log had held | fixed |
 | [B554](B554-short-pages-queue-after-a-pause.md) | After a pause, short pages of many feeds queued one behind another | fixed |
-| [B555](B555-an-earlier-journal-of-keys-comes-back.md) | A journal of keys that came back after a new one was made paid a key twice | **open** |
+| [B555](B555-an-earlier-journal-of-keys-comes-back.md) | A journal of keys that came back after a new one was made paid a key twice | fixed |
 | [B556](B556-one-run-name-in-two-folders.md) | A member's second folder could not pay under a run's name that the first had used | fixed |
 | [B557](B557-a-stand-in-behind-a-link.md) | A stand-in behind a symbolic link, or of another user, went unnoticed | fixed |
 | [B558](B558-a-postponed-payment-was-sent.md) | A file that put off a pending payment had it paid at once | fixed |
@@ -242,7 +242,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B623](B623-a-hung-disk-and-ready.md) | An orderer whose disk hung stayed `ready` | fixed |
 | [B625](B625-a-note-of-no-journal.md) | An idle gateway's note of "no journal" let an earlier journal of keys start | fixed |
 | [B626](B626-an-unused-new-journal.md) | The only journal of keys that had paid was refused after an unused new one | fixed |
-| [B627](B627-two-journals-with-one-fingerprint.md) | Another gateway's payment under an equal key could pass for a gateway's own | **open** |
+| [B627](B627-two-journals-with-one-fingerprint.md) | Another gateway's payment under an equal key could pass for a gateway's own | fixed |
 | [B630](B630-a-cut-answer-looked-whole.md) | An answer of the gateway that was cut short looked whole | fixed |
 | [B631](B631-a-part-of-a-forgotten-file.md) | A part of a forgotten file does not get `DU01` | **open** |
 | [B635](B635-a-lost-round-of-echoes.md) | A stall and a reset leave a deadline of 14 s on a perfect network | fixed |

@@ -3,7 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.GranaryClient;
-import granary.client.journal.PaymentJournal;
+import granary.gateway.GatewayConfig;
 import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.protocol.codec.LayoutReader;
@@ -11,6 +11,8 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -76,14 +78,12 @@ abstract class GatewayFixture {
         }
     }
 
-    long floorAfterAKill() {
+    /** Returns the height of the first read after a kill, which nothing on the gateway's disk survives but its tokens. */
+    long floorAfterAKill() throws IOException {
         process.kill();
-        try (PaymentJournal journal =
-                PaymentJournal.open(network.dir().resolve("gateway/journal"), network.genesis())) {
-            return journal.floor();
-        } finally {
-            killAndStartAgain();
-        }
+        Folders.delete(GatewayConfig.of(network.dir()).keyCache());
+        killAndStartAgain();
+        return gateway.get("/health").ok().get("height").longValue();
     }
 
     void killAndStartAgain() {

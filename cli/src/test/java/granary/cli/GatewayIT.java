@@ -6,12 +6,6 @@ import granary.cli.GatewayCaller.Reply;
 import granary.client.file.FileVerdict;
 import granary.client.file.ReceiptFile;
 import granary.client.file.StatementFile;
-import granary.client.interbank.RouteFile;
-import granary.client.journal.PaymentJournal;
-import granary.gateway.Credentials;
-import granary.gateway.Gateway;
-import granary.gateway.GatewayConfig;
-import granary.member.node.HostAndPort;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
@@ -24,8 +18,8 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -38,7 +32,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The gateway that {@code up} starts, on one small network. Each test has accounts of its own. */
@@ -287,6 +280,12 @@ class GatewayIT extends GatewayFixture {
         gateway.operate(
                         "{'type': 'place-hold', 'from': 60, 'to': 61, 'amount': '5', 'asset': 'UNIT@0', 'poster': 60, 'releaser': 60, 'expires': '2020-01-01T00:00:00Z'}")
                 .problem("refused:hold-expired");
+        assertThat(gateway.operate("{'type': 'release-hold', 'hold': ''}")
+                        .problem("bad-request")
+                        .get("detail")
+                        .asString())
+                .contains("\"hold\" is wrong")
+                .doesNotContain("`");
         gateway.post("/v1/drafts/explain", "{'draft': {}}").problem("bad-draft");
         gateway.post("/v1/transactions", Map.of("transaction", forged())).problem("bad-transaction");
         gateway.get("/v1/accounts/60?flor=1").problem("bad-request");
@@ -370,25 +369,44 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
-    void aBulkThatRanWhileTheGatewayWasDeadIsNotPaidAgain() {
+    void aBulkThatWasOpenedWhileTheGatewayWasDeadIsPaidOnceByItsRetry() {
         String request = bulk(4000, index -> transfer(100 + index % 400, 90, "1"));
         List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
-        CompletableFuture<Reply> cutOff;
         network.pause(quorumBreakers);
         try {
-            cutOff = gateway.signed(BULK + "?wait=120", "harvest", request);
-            Reply unknown =
-                    gateway.signed(BULK + "?wait=10", "harvest", request).join();
+            Reply unknown = gateway.signed(BULK + "?wait=8", "harvest", request).join();
             assertThat(unknown.status()).as(unknown.text()).isEqualTo(202);
             assertThat(unknown.json().get("unknown").intValue()).isEqualTo(4000);
             process.kill();
         } finally {
             network.resume(quorumBreakers);
         }
-        assertThat(cutOff).failsWithin(TIMEOUT);
-        awaitAPaymentTo(90);
 
         paysExactlyOnceAfterARestart("harvest", request, 90, 4000);
+    }
+
+    @Test
+    void aTransferThatRanWhileTheGatewayWasDeadIsNotPaidAgain() {
+        List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
+        Reply unknown;
+        network.pause(quorumBreakers);
+        try {
+            unknown = gateway.signed(TRANSFERS + "?wait=3", "dead", transfer(94, 95, "5"))
+                    .join();
+            assertThat(unknown.status()).as(unknown.text()).isEqualTo(202);
+            process.kill();
+        } finally {
+            network.resume(quorumBreakers);
+        }
+        awaitAPaymentTo(95);
+        killAndStartAgain();
+
+        JsonNode paid =
+                gateway.signed(TRANSFERS, "dead", transfer(94, 95, "5")).join().ok();
+
+        assertThat(paid.get("transaction")).isEqualTo(unknown.json().get("transaction"));
+        assertThat(ReceiptFile.check(paid.get("receipt").toString(), verifier)).isInstanceOf(FileVerdict.Genuine.class);
+        assertThat(gateway.balance(95)).isEqualTo("1000005");
     }
 
     @Test
@@ -401,15 +419,15 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
-    void whatWasShownIsOnDiskWhenTheGatewayIsKilled() {
+    void whatWasShownBindsReadsAfterAKill() throws IOException {
         JsonNode paid =
                 gateway.signed(TRANSFERS, "shown", transfer(92, 93, "5")).join().ok();
         assertThat(floorAfterAKill()).isGreaterThanOrEqualTo(paid.get("height").longValue());
         assertThat(gateway.balance(93)).isEqualTo("1000005");
-        assertThat(gateway.signed(TRANSFERS, "shown", transfer(92, 93, "5"))
-                        .join()
-                        .ok())
-                .isEqualTo(paid);
+        JsonNode again =
+                gateway.signed(TRANSFERS, "shown", transfer(92, 93, "5")).join().ok();
+        assertThat(gist(again)).isEqualTo(gist(paid));
+        assertThat(again.get("transaction")).isEqualTo(paid.get("transaction"));
 
         long later = gateway.get("/health").ok().get("height").longValue() + 1;
         long read = gateway.get("/v1/accounts/93?wait=120&floor=" + later)
@@ -420,7 +438,7 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
-    void theSealThatTheConsoleWasShownBindsLaterReads() {
+    void theSealThatTheConsoleWasShownBindsLaterReads() throws IOException {
         long known = gateway.get("/health").ok().get("height").longValue();
         long shown;
         do {
@@ -432,25 +450,9 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
-    void theFloorOnDiskBindsEveryReadButACallersFloorBindsOnlyItsOwn(@TempDir Path other) {
+    void aCallersFloorBindsOnlyItsOwnRead() {
         gateway.get("/v1/accounts/1?wait=3&floor=999999999").problem("below-floor");
         gateway.get("/v1/accounts/1").ok();
-
-        GatewayConfig config = GatewayConfig.of(other).listeningAt(new HostAndPort("127.0.0.1", 0));
-        try (PaymentJournal journal = PaymentJournal.open(config.data().resolve("journal"), network.genesis())) {
-            journal.raiseFloor(999_999_999);
-        }
-        var credentials = new Credentials(
-                network.genesis(),
-                network.genesisFile(),
-                1,
-                network.keys().memberClient(1),
-                network.wallet(),
-                new RouteFile(other));
-        try (Gateway ahead = Gateway.start(config, credentials);
-                var caller = new GatewayCaller("http://127.0.0.1:" + ahead.port(), config.tokenFile())) {
-            caller.getWithToken("/v1/accounts/1?wait=6").problem("unanswered");
-        }
     }
 
     private void paysExactlyOnceAfterARestart(String key, String request, long payee, int transfers) {

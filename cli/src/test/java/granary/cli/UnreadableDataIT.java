@@ -3,7 +3,6 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
-import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.protocol.codec.LayoutWriter;
@@ -30,7 +29,6 @@ class UnreadableDataIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(120);
     private static final int DISK_HEADER_TAG = 0;
     private static final int FINAL_BLOCKS_TAG = 7;
-    private static final int JOURNAL_FORMAT_TAG = 'v';
     private static final int FUTURE_FORMAT = DiskHeader.FORMAT + 1;
 
     @TempDir
@@ -69,11 +67,6 @@ class UnreadableDataIT {
             Files.move(data.resolve("db"), data.resolve("unreadable"));
             startAndAwait(network, one);
             assertThat(granary.run("balance 2").out()).contains("1000010");
-
-            new LocalGateway(dir).kill();
-            var _ = spoilLastRecord(dir.resolve("gateway/journal"), JOURNAL_FORMAT_TAG);
-            assertThat(runUntilItStops("gateway", "run", "--dir", dir.toString()))
-                    .contains("format " + FUTURE_FORMAT);
         } finally {
             granary.offline("down").done();
         }
@@ -81,11 +74,9 @@ class UnreadableDataIT {
 
     @Test
     void theUnitsDoNotRestartWhatCannotReadItsData() {
-        for (String unit : List.of("granary@.service", "granary-gateway.service")) {
-            assertThat(Path.of(System.getProperty("granary.root"), "deploy", unit))
-                    .content()
-                    .containsPattern("(?m)^RestartPreventExitStatus=" + NodeProcess.UNREADABLE_DATA + "$");
-        }
+        assertThat(Path.of(System.getProperty("granary.root"), "deploy", "granary@.service"))
+                .content()
+                .containsPattern("(?m)^RestartPreventExitStatus=" + NodeProcess.UNREADABLE_DATA + "$");
     }
 
     @Test

@@ -3,14 +3,13 @@ package granary.gateway;
 import granary.backoffice.files.FileLog;
 import granary.backoffice.iso20022.IbanTable;
 import granary.client.GranaryClient;
-import granary.client.journal.JournalAccess;
-import granary.client.journal.JournalRecovery;
-import granary.client.journal.MemberFeeds;
-import granary.client.journal.PaymentJournal;
-import granary.client.journal.TaggedIds;
 import granary.client.keys.KeyLedger;
 import granary.gateway.access.AccessLog;
+import granary.gateway.access.Authenticator;
 import granary.gateway.access.DiskReserve;
+import granary.gateway.access.OperatorToken;
+import granary.gateway.access.RevocationKeeper;
+import granary.gateway.access.Revocations;
 import granary.gateway.api.AboutRoutes;
 import granary.gateway.api.AccountCache;
 import granary.gateway.api.AssetScaleCache;
@@ -20,9 +19,11 @@ import granary.gateway.api.FreshReads;
 import granary.gateway.api.GatewayReadiness;
 import granary.gateway.api.GatewayServices;
 import granary.gateway.api.HistoryRoutes;
+import granary.gateway.api.KeyRoutes;
 import granary.gateway.api.OutcomeLookups;
 import granary.gateway.api.PaymentFileRoutes;
 import granary.gateway.api.PaymentRoutes;
+import granary.gateway.api.Receipts;
 import granary.gateway.api.RouteAllowances;
 import granary.gateway.api.RunRoutes;
 import granary.gateway.api.StateRoutes;
@@ -35,9 +36,11 @@ import granary.gateway.http.OriginPolicy;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RouteGroup;
 import granary.gateway.keys.KeyLogs;
+import granary.gateway.keys.KeyReadiness;
+import granary.gateway.keys.RequestKeys;
+import granary.gateway.watch.TransactionArchive;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.Ed25519;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
@@ -52,7 +55,10 @@ import io.javalin.util.JavalinException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -60,18 +66,12 @@ import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A member's running HTTP gateway to the ledger. It needs no orderly shutdown, because a kill at any moment loses
  * nothing that it has told a caller.
  */
 public final class Gateway implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Gateway.class);
-    private static final String RECOVERING =
-            "the journal of {} was restored or copied, or the machine has started anew."
-                    + " It signs nothing new until what it may have forgotten has run or expired, and the feeds have been read";
     private static final int MAX_CONNECTIONS = 4096;
 
     private static final int MAX_BEING_SET_UP = 512;
@@ -81,35 +81,35 @@ public final class Gateway implements AutoCloseable {
 
     private static final String CONSOLE = "/granary/gateway/console";
 
-    private final PaymentJournal journal;
-    private final JournalRecovery recovery;
     private final KeyLogs keys;
     private final ClientRuntime runtime = new ClientRuntime(2);
     private final ErrorMapper errors = new ErrorMapper();
     private final AccessLog accessLog;
     private final Javalin server;
+    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    private interface Chore {
+        void run() throws InterruptedException;
+    }
 
     private Gateway(
             GatewayConfig config,
             Credentials credentials,
             Optional<TlsIdentity> tls,
-            GatewayData data,
-            int maxConnections) {
-        journal = data.journal();
+            int maxConnections,
+            Function<GranaryClient, KeyLedger> keyLedger) {
+        OperatorToken operator = GatewayData.operatorToken(config);
         var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
         var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
         keys = new KeyLogs(
                 config.keyCache(),
-                KeyLedger.of(client),
+                keyLedger.apply(client),
                 credentials.genesis(),
                 credentials.member(),
                 credentials.clientKey());
-        recovery = new JournalRecovery(
-                credentials.genesis(),
-                MemberFeeds.of(client),
-                JournalAccess.of(journal),
-                TaggedIds.ofMember(credentials.genesis(), credentials.clientKey(), "keys"),
-                InstantSource.system());
+        var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
+        var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
         var services = new GatewayServices(
                 verifier,
                 runtime,
@@ -117,62 +117,52 @@ public final class Gateway implements AutoCloseable {
                 credentials.clientKey(),
                 client,
                 keys,
-                journal,
-                recovery,
-                new FreshReads(client, journal, recovery),
+                new RequestKeys(keys.of(KeyLog.REQUESTS), keys.secret()),
+                new Receipts(
+                        client,
+                        new TransactionArchive(runtime, verifier, credentials.clientKey()),
+                        credentials.member()),
+                new FreshReads(client),
                 new OutcomeLookups(client::outcome, credentials.genesis().timing(), InstantSource.system()));
         var connections = new ConnectionTable(maxConnections);
         accessLog = new AccessLog(config.accessLog(), AccessLog.MAX_FILE_BYTES);
         var admission = new RequestAdmission(
-                data.authenticator(),
+                new Authenticator(operator, config.tokens(), revocations, config.withoutToken()),
                 new OriginPolicy(config.names(), config.origins()),
                 connections,
                 accessLog,
                 DiskReserve.of(config.data()));
         server = Javalin.create(javalin -> {
             configure(javalin);
-            errors.addTo(javalin);
+            errors.addTo(javalin, keyReadiness::retryAfter);
             javalin.jetty.addConnector((jetty, http) -> connector(jetty, http, config.listen(), tls, connections));
             admission.addTo(javalin);
-            routes(services, credentials, config, tls).forEach(routes -> routes.addTo(javalin.routes, admission));
+            routes(services, credentials, config, tls, keyReadiness)
+                    .forEach(routes -> routes.addTo(javalin.routes, admission));
         });
         // Left to itself, Javalin answers HEAD on any GET route with 200, and calls nothing.
         endpoints()
                 .filter(endpoint -> endpoint.method.equals(HandlerType.GET))
                 .toList()
                 .forEach(endpoint -> server.unsafe.routes.head(endpoint.path, endpoint.handler));
-    }
-
-    /**
-     * Creates the journal and the operator's token if they are missing, so that tokens can be made before the first
-     * start.
-     */
-    public static void prepare(GatewayConfig config, Genesis genesis) {
-        if (!PaymentJournal.exists(config.journal())) {
-            GatewayData.open(config, genesis).journal().close();
-        }
-    }
-
-    /** Creates the journal and the operator's token, on the operator's word that no caller will retry an older key. */
-    public static void createJournal(GatewayConfig config, Genesis genesis) {
-        if (PaymentJournal.exists(config.journal())) {
-            throw new SetupException("there is a journal in " + config.journal() + " already");
-        }
-        GatewayData.open(config, genesis, true).journal().close();
+        begin(() -> services.reads().findFloor(keys.of(KeyLog.TOKENS)));
+        begin(new RevocationKeeper(config.tokens(), operator, revocations)::run);
     }
 
     /** Returns once the gateway listens. Throws a {@link SetupException} if it cannot. */
     public static Gateway start(GatewayConfig config, Credentials credentials) {
-        return start(config, credentials, MAX_CONNECTIONS);
+        return start(config, credentials, MAX_CONNECTIONS, KeyLedger::of);
     }
 
-    static Gateway start(GatewayConfig config, Credentials credentials, int maxConnections) {
+    static Gateway start(
+            GatewayConfig config,
+            Credentials credentials,
+            int maxConnections,
+            Function<GranaryClient, KeyLedger> keyLedger) {
         config.requirePrivateTransport();
         var _ = IbanTable.read(config.ibans());
         Optional<TlsIdentity> tls = config.tls().map(TlsIdentity::read);
-        var gateway =
-                new Gateway(config, credentials, tls, GatewayData.open(config, credentials.genesis()), maxConnections);
-        gateway.startRecovery();
+        var gateway = new Gateway(config, credentials, tls, maxConnections, keyLedger);
         HostAndPort listen = config.listen();
         try {
             gateway.server.start();
@@ -187,25 +177,21 @@ public final class Gateway implements AutoCloseable {
         return server.port();
     }
 
-    /** Blocks until the gateway is closed. Throws if the journal's disk fails, since a retry could then pay twice. */
+    /** Blocks until the gateway is closed. */
     public void awaitEnd() {
-        try {
-            journal.ended().join();
-        } catch (CompletionException e) {
-            throw new SetupException("the gateway's journal has failed: " + e.getCause(), e);
-        }
+        closed.join();
     }
 
     /** Requests in progress are cut off, and their callers retry. */
     @Override
     public synchronized void close() {
         errors.beginStopping();
-        recovery.close();
+        background.shutdownNow();
         runtime.close();
         keys.close();
         server.stop();
-        journal.close();
         accessLog.close();
+        closed.complete(null);
     }
 
     /** Lists the routes that are served, each in the form {@code GET /health}. HEAD goes with every GET. */
@@ -216,19 +202,26 @@ public final class Gateway implements AutoCloseable {
                 .toList();
     }
 
+    private void begin(Chore chore) {
+        background.execute(() -> {
+            try {
+                chore.run();
+            } catch (InterruptedException _) {
+                // Only close() interrupts.
+            }
+        });
+    }
+
     private Stream<Endpoint> endpoints() {
         return server.unsafe.internalRouter.allHttpHandlers().stream().map(parsed -> parsed.endpoint);
     }
 
-    private void startRecovery() {
-        if (journal.memory().isRecovering()) {
-            LOG.warn(RECOVERING, "idempotency keys");
-        }
-        recovery.start();
-    }
-
     private List<RouteGroup> routes(
-            GatewayServices services, Credentials credentials, GatewayConfig config, Optional<TlsIdentity> tls) {
+            GatewayServices services,
+            Credentials credentials,
+            GatewayConfig config,
+            Optional<TlsIdentity> tls,
+            KeyReadiness keyReadiness) {
         var accounts = new AccountCache(services.client());
         var scales = new AssetScaleCache(services.client(), accounts);
         Supplier<IbanTable> ibans = () -> IbanTable.read(config.ibans());
@@ -237,8 +230,10 @@ public final class Gateway implements AutoCloseable {
                         services,
                         credentials.genesisFile(),
                         tls.map(TlsIdentity::expires),
-                        new GatewayReadiness(services.client())),
+                        new GatewayReadiness(services.client()),
+                        keyReadiness),
                 new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),
+                new KeyRoutes(services),
                 new CorrespondentRoutes(
                         services,
                         credentials.wallet(),

@@ -1,7 +1,6 @@
 package granary.gateway;
 
 import granary.backoffice.iso20022.IbanTable;
-import granary.client.journal.NeverPaidFile;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenStore;
 import granary.member.node.HostAndPort;
@@ -19,8 +18,8 @@ import java.util.stream.Collectors;
 /**
  * The settings in a gateway's TOML file. Every setting is optional, and so is the file.
  *
- * @param data the folder of the journal, the tokens and the access log
- * @param revocations keeps the revoked tokens outside {@code data}, so that a restore of that leaves them revoked
+ * @param data the folder of the tokens, the access log and the cache of keys
+ * @param oldTokenMarks where release 0.2 kept its revocations
  * @param ibans the table of IBANs, which need not exist
  * @param withoutToken the permission of a caller who shows no token
  * @param behindProxy whether a reverse proxy terminates TLS for the gateway
@@ -28,7 +27,7 @@ import java.util.stream.Collectors;
 public record GatewayConfig(
         HostAndPort listen,
         Path data,
-        Path revocations,
+        Path oldTokenMarks,
         Path ibans,
         Set<String> names,
         Set<String> origins,
@@ -52,13 +51,13 @@ public record GatewayConfig(
     public static GatewayConfig of(Path dir) {
         Path file = dir.resolve("gateway.toml");
         Path ibans = dir.resolve(IbanTable.FILE);
-        Path revocations = dir.resolve("revoked-tokens");
+        Path oldTokenMarks = dir.resolve("revoked-tokens");
         Path usualData = dir.resolve("gateway");
         if (Files.notExists(file)) {
             return new GatewayConfig(
                     LOOPBACK,
                     usualData,
-                    revocations,
+                    oldTokenMarks,
                     ibans,
                     Set.of(),
                     Set.of(),
@@ -77,7 +76,7 @@ public record GatewayConfig(
                 settings.text(DATA)
                         .flatMap(settings.checking(DATA, path -> existing(dir.resolve(path))))
                         .orElse(usualData),
-                revocations,
+                oldTokenMarks,
                 ibans,
                 words(settings.text(NAMES)),
                 // Origins let other sites' pages use the routes that sign nothing. There are none by default, so that
@@ -104,7 +103,7 @@ public record GatewayConfig(
     }
 
     public GatewayConfig listeningAt(HostAndPort address) {
-        return new GatewayConfig(address, data, revocations, ibans, names, origins, withoutToken, tls, behindProxy);
+        return new GatewayConfig(address, data, oldTokenMarks, ibans, names, origins, withoutToken, tls, behindProxy);
     }
 
     public String scheme() {
@@ -117,11 +116,7 @@ public record GatewayConfig(
     }
 
     public TokenStore tokens() {
-        return new TokenStore(data.resolve("tokens"), revocations);
-    }
-
-    public NeverPaidFile neverPaid() {
-        return new NeverPaidFile(ibans.resolveSibling("."));
+        return new TokenStore(data.resolve("tokens"));
     }
 
     /** Returns where release 0.2 kept its journal of bank files. */
@@ -146,11 +141,6 @@ public record GatewayConfig(
                                     + " gateway.toml, or plain_http = \"behind-proxy\" if only a proxy with TLS can reach it")
                             .formatted(listen));
         }
-    }
-
-    /** Returns the folder of the journal of idempotency keys. */
-    public Path journal() {
-        return data.resolve("journal");
     }
 
     /** Returns whether a setting with two possible values has the second. The first is the default. */

@@ -3,14 +3,9 @@ package granary.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import granary.client.journal.MachineMemory;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
-import granary.gateway.access.TokenStore;
 import granary.gateway.http.Json;
-import granary.runtime.KeyFile;
-import granary.runtime.disk.Folders;
-import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,7 +16,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,9 +32,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Who is let in by a gateway with no settings, how many of them at once, and what is logged. */
@@ -95,6 +86,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
                         "assets",
                         "assets/{id}",
                         "holds/{id}",
+                        "keys/{key}",
                         "members/{member}",
                         "transactions/{origin}/{id}/{bodyHash}");
         assertThat(code(send(with(token, "/v1/accounts/7?wait=1")))).isEqualTo("unanswered");
@@ -130,119 +122,6 @@ class GatewayAccessTest extends SilentLedgerFixture {
     }
 
     @Test
-    void aRestoreOfTheGatewaysDataLeavesATokenRevoked() throws IOException {
-        String token = revokedAndRestored();
-
-        assertThat(isLetIn(token)).isFalse();
-        assertThat(config.tokens().all()).noneMatch(issued -> issued.revoked().isEmpty());
-    }
-
-    @Test
-    void aRestoreOfTheWholeFolderLeavesATokenRevoked() throws IOException {
-        String token = revokedAndRestored();
-        Folders.delete(config.revocations());
-
-        assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
-    }
-
-    @Test
-    void aCopyOfTheMarksFromBeforeARevocationVouchesForNoToken(@TempDir Path copy) throws IOException {
-        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
-        Path tokens = config.tokens().folder();
-        copy(tokens, copy.resolve("tokens"));
-        copy(config.revocations(), copy.resolve("marks"));
-        config.tokens().revoke("stolen");
-
-        copy(copy.resolve("tokens"), tokens);
-        copy(copy.resolve("marks"), config.revocations());
-
-        assertThat(isLetIn(token)).isFalse();
-    }
-
-    @Test
-    void aRestoreOfTheGatewaysDataKeepsGoodTokensAndLetsInNoneWhoseNameWasUsedAgain(@TempDir Path copy)
-            throws IOException {
-        String kept = create("kept", TokenGrant.unlimited(Permission.READ));
-        String older = revokedAndRestored();
-        Path tokens = config.tokens().folder();
-        copy(tokens, copy.resolve("tokens"));
-        Files.delete(tokens.resolve("stolen.json"));
-        create("stolen", TokenGrant.unlimited(Permission.READ));
-        config.tokens().revoke("stolen");
-
-        copy(copy.resolve("tokens"), tokens);
-
-        assertThat(Stream.of(kept, older).map(this::isLetIn)).containsExactly(true, false);
-    }
-
-    @Test
-    void aSnapshotOfTheDiskLeavesATokenRevoked() throws IOException {
-        String token = revokedAfterASnapshot(config.tokens());
-
-        assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
-    }
-
-    @Test
-    void aRevocationThatTheMachineRememberedAtTheGatewaysStartOutlastsTheNextReboot(@TempDir Path emptied)
-            throws IOException {
-        revokedAfterASnapshot(config.tokens());
-
-        restartWith("");
-
-        assertThat(tokensOn(new MachineMemory(2, emptied)).all())
-                .singleElement()
-                .matches(issued -> issued.revoked().isPresent());
-    }
-
-    /** The token is revoked in another boot than the gateway's. */
-    @Test
-    @KnownBug(value = "B169", failsWith = "a revoked token is let in")
-    void aSnapshotOfTheDiskAndARebootLeaveATokenRevoked(@TempDir Path memory) throws IOException {
-        String token = revokedAfterASnapshot(tokensOn(new MachineMemory(1, memory)));
-
-        assertThat(isLetIn(token)).as("a revoked token is let in").isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"gateway", "copy", "snapshot"})
-    void noRestoreBringsBackAnOperatorsTokenThatWasChanged(String restore) throws IOException {
-        String stolen = token();
-        byte[] before = Files.readAllBytes(config.tokenFile());
-        Path aside = Files.move(config.revocations(), config.revocations().resolveSibling("aside"));
-        copy(aside, config.revocations());
-        Files.delete(config.tokenFile());
-        restartWith("");
-
-        Files.write(config.tokenFile(), before);
-        if (restore.equals("copy")) {
-            copy(aside, config.revocations());
-        } else if (restore.equals("snapshot")) {
-            Folders.delete(config.revocations());
-            Files.move(aside, config.revocations());
-        }
-        restartWith("");
-
-        assertThat(Stream.of(stolen, token()).map(this::isLetIn)).containsExactly(false, true);
-    }
-
-    @Test
-    void aCopyKeepsTheOperatorsTokenOnlyOnAMachineThatKnowsItAsTheLast(@TempDir Path copy, @TempDir Path emptied)
-            throws IOException {
-        String first = token();
-        byte[] secret = KeyFile.read(config.tokenFile());
-        TokenStore rebooted = tokensOn(new MachineMemory(2, Files.createDirectory(emptied.resolve("2"))));
-        assertThat(rebooted.keepOperators(secret)).as("after a reboot alone").isTrue();
-
-        copy(config.revocations(), copy.resolve("marks"));
-        copy(copy.resolve("marks"), config.revocations());
-
-        assertThat(tokensOn(new MachineMemory(3, emptied)).keepOperators(secret))
-                .isFalse();
-        restartWith("");
-        assertThat(isLetIn(first)).isTrue();
-    }
-
-    @Test
     void revokingATokenEndsItsStream() {
         String token = create("follower", TokenGrant.unlimited(Permission.READ));
         var stream = http.sendAsync(with(token, "/v1/members/0/feed").build(), HttpResponse.BodyHandlers.ofLines())
@@ -252,16 +131,6 @@ class GatewayAccessTest extends SilentLedgerFixture {
         config.tokens().revoke("follower");
 
         assertThat(stream.body().limit(10).toList()).hasSizeLessThan(10);
-    }
-
-    @Test
-    void noTokenOutlivesItsJournal() throws IOException {
-        create("payroll", TokenGrant.unlimited(Permission.SIGN));
-        gateway.close();
-        Folders.delete(config.journal());
-        Files.delete(config.tokenFile());
-
-        assertThatThrownBy(() -> Gateway.start(config, credentials())).hasMessageContaining("a retry could pay twice");
     }
 
     @Test
@@ -289,7 +158,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
     @Test
     void aFloodOfConnectionsCostsOnlyTheFloodersOwn() throws IOException {
         gateway.close();
-        gateway = Gateway.start(config, credentials(), 8);
+        gateway = startWith(8);
         String head = "GET /v1/errors?x=1 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token();
         var flood = new ArrayList<Socket>();
         try (Socket known = ask(head);
@@ -352,43 +221,6 @@ class GatewayAccessTest extends SilentLedgerFixture {
 
     private String create(String name, TokenGrant grant) {
         return config.tokens().create(name, grant, Optional.empty());
-    }
-
-    private TokenStore tokensOn(MachineMemory machine) {
-        return new TokenStore(config.tokens().folder(), config.revocations(), machine);
-    }
-
-    /** The marks are set aside meanwhile, and so come back with their change times, as on a snapshot. */
-    private String revokedAfterASnapshot(TokenStore revoker) throws IOException {
-        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
-        Path file = config.tokens().folder().resolve("stolen.json");
-        byte[] before = Files.readAllBytes(file);
-        Path aside = Files.move(config.revocations(), config.revocations().resolveSibling("aside"));
-        revoker.revoke("stolen");
-
-        Files.write(file, before);
-        Folders.delete(config.revocations());
-        Files.move(aside, config.revocations());
-        return token;
-    }
-
-    private String revokedAndRestored() throws IOException {
-        String token = create("stolen", TokenGrant.unlimited(Permission.READ));
-        Path file = config.tokens().folder().resolve("stolen.json");
-        byte[] copy = Files.readAllBytes(file);
-        config.tokens().revoke("stolen");
-        Files.write(file, copy);
-        return token;
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        Folders.delete(to);
-        Files.createDirectory(to);
-        try (Stream<Path> files = Files.list(from)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
-            }
-        }
     }
 
     private boolean isLetIn(String token) {

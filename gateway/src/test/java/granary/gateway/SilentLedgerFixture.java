@@ -1,7 +1,6 @@
 package granary.gateway;
 
 import granary.client.interbank.RouteFile;
-import granary.client.journal.NeverPaidFile;
 import granary.client.sign.Wallet;
 import granary.gateway.http.Json;
 import granary.member.node.HostAndPort;
@@ -29,7 +28,6 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -44,10 +42,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** A gateway whose ledger never answers, which starts with reading open, and the ways of calling it. */
+/** A gateway whose ledger answers only about tokens, which starts with reading open, and the ways of calling it. */
 @Timeout(120)
 abstract class SilentLedgerFixture {
     private static final Signer KEY = Ed25519.SCHEME.signer(new byte[32]);
+    private static final int MAX_CONNECTIONS = 4096;
     static final String FRIEND = "https://app.example.org";
     static final String TRANSFER = "{\"from\": 0, \"to\": 1, \"amount\": \"5\"}";
 
@@ -56,18 +55,18 @@ abstract class SilentLedgerFixture {
 
     final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    final TokenLogOnly ledger = new TokenLogOnly();
     GatewayConfig config;
     Gateway gateway;
 
     @BeforeEach
     void start() throws IOException {
         Files.writeString(dir.resolve("genesis.json"), "{}");
-        var _ = new NeverPaidFile(dir).declare(Instant.now());
         Files.writeString(
                 dir.resolve("gateway.toml"),
                 "reading = \"open\"\nnames = \"ledger.example.org\"\norigins = \"" + FRIEND + "\"\n");
         config = GatewayConfig.of(dir).listeningAt(new HostAndPort("127.0.0.1", 0));
-        gateway = Gateway.start(config, credentials());
+        gateway = startWith(MAX_CONNECTIONS);
     }
 
     @AfterEach
@@ -89,7 +88,11 @@ abstract class SilentLedgerFixture {
         gateway.close();
         Files.writeString(dir.resolve("gateway.toml"), settings);
         config = GatewayConfig.of(dir).listeningAt(new HostAndPort("127.0.0.1", 0));
-        gateway = Gateway.start(config, credentials());
+        gateway = startWith(MAX_CONNECTIONS);
+    }
+
+    Gateway startWith(int maxConnections) {
+        return Gateway.start(config, credentials(), maxConnections, _ -> ledger);
     }
 
     String token() {

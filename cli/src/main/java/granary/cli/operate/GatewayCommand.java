@@ -15,8 +15,6 @@ import granary.localnet.LocalNetwork;
 import granary.member.ceremony.MemberFolder;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.SignerUnavailableException;
-import granary.protocol.port.UnreadableDataException;
-import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -36,7 +34,6 @@ import picocli.CommandLine.Option;
             GatewayCommand.Run.class,
             GatewayCommand.Start.class,
             GatewayCommand.Stop.class,
-            GatewayCommand.NewJournal.class,
             TokenCommand.class
         })
 public final class GatewayCommand extends BaseCommand {
@@ -89,12 +86,6 @@ public final class GatewayCommand extends BaseCommand {
             } catch (KeyLockedException e) {
                 System.err.println("granary: " + e.getMessage());
                 return ExitCode.KEY_LOCKED;
-            } catch (SetupException e) {
-                if (!(e.getCause() instanceof UnreadableDataException)) {
-                    throw e;
-                }
-                System.err.println("granary: " + e.getMessage());
-                return NodeProcess.UNREADABLE_DATA;
             }
             return ExitCode.DONE;
         }
@@ -147,25 +138,7 @@ public final class GatewayCommand extends BaseCommand {
         }
     }
 
-    @Command(
-            name = "new-journal",
-            description =
-                    "Give the gateway an empty journal. A retry of a key that an earlier journal paid would pay again.")
-    static final class NewJournal extends BaseCommand implements Callable<Integer> {
-
-        @Override
-        public Integer call() {
-            GatewayConfig config = GatewayConfig.of(common.dir());
-            try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-                Gateway.createJournal(config, ledger.genesis());
-            }
-            common.print(
-                    Map.of("journal", config.journal().toString()), "Made a new journal in " + config.journal() + ".");
-            return ExitCode.DONE;
-        }
-    }
-
-    @Command(name = "stop", description = "Stop the local network's gateway. Its journal is kept.")
+    @Command(name = "stop", description = "Stop the local network's gateway.")
     static final class Stop extends BaseCommand implements Callable<Integer> {
 
         @Override

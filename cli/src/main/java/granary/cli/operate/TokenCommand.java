@@ -1,16 +1,24 @@
 package granary.cli.operate;
 
+import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeArgument;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.keys.Claimant;
+import granary.client.keys.PaymentKeys;
+import granary.client.keys.PaymentSecret;
 import granary.client.trade.SafeText;
-import granary.gateway.Gateway;
+import granary.client.trade.TradeException;
 import granary.gateway.GatewayConfig;
+import granary.gateway.GatewayData;
 import granary.gateway.access.IssuedToken;
 import granary.gateway.access.Permission;
+import granary.gateway.access.Revocations;
 import granary.gateway.access.TokenGrant;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
 import java.math.BigDecimal;
@@ -30,13 +38,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code gateway token} commands create, list and revoke the gateway's API tokens. */
 @Command(
         name = "token",
-        description = "Make, list and revoke the gateway's tokens. A running gateway heeds a change at once.",
+        description =
+                "Make, list and revoke the gateway's tokens. A gateway that runs in this folder heeds a change at once.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, TokenCommand.RevokeToken.class})
 final class TokenCommand extends BaseCommand {
@@ -83,9 +93,8 @@ final class TokenCommand extends BaseCommand {
             var grant = new TokenGrant(right, accounts(), ceilings());
             Optional<Instant> end = Optional.ofNullable(expires).map(TimeArgument::ahead);
             GatewayConfig config = GatewayConfig.of(common.dir());
-            try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-                Gateway.prepare(config, ledger.genesis());
-            }
+            LedgerAccess.open(common.dir()).close();
+            var _ = GatewayData.operatorToken(config);
             String token = config.tokens().create(name, grant, end);
             common.print(Map.of("name", name, "token", token), token);
             return ExitCode.DONE;
@@ -121,7 +130,7 @@ final class TokenCommand extends BaseCommand {
         @Override
         public Integer call() {
             GatewayConfig config = GatewayConfig.of(common.dir());
-            List<IssuedToken> tokens = config.tokens().all();
+            List<IssuedToken> tokens = GatewayData.tokens(config).all();
             var table = new TextTable().row("NAME", "MAY", "ACCOUNTS", "CEILINGS", "STATE");
             for (IssuedToken token : tokens) {
                 TokenGrant grant = token.grant();
@@ -153,17 +162,52 @@ final class TokenCommand extends BaseCommand {
         }
     }
 
-    @Command(name = "revoke", description = "End a token. What it has had signed already may still run.")
+    @Command(
+            name = "revoke",
+            description =
+                    "End a token at all the member's gateways, which takes 15 s. What it has had signed may still run.")
     static final class RevokeToken extends BaseCommand implements Callable<Integer> {
 
         @Parameters(paramLabel = "NAME", description = "The token's name.")
         String name = "";
 
+        @Mixin
+        TimeoutOption timeout;
+
         @Override
-        public Integer call() {
-            IssuedToken revoked = GatewayConfig.of(common.dir()).tokens().revoke(name);
-            common.print(revoked.toJson(), "The token '" + name + "' is revoked.");
+        public Integer call() throws InterruptedException {
+            GatewayConfig config = GatewayConfig.of(common.dir());
+            IssuedToken revoked = GatewayData.tokens(config).revoke(name);
+            long notedMillis;
+            try {
+                notedMillis = note(revoked, config);
+            } catch (TradeException e) {
+                common.print(
+                        revoked.toJson().put("everywhere", false),
+                        ("The token '%s' is revoked in this folder, but %s. Other gateways may still serve it, until this"
+                                        + " folder's gateway has reached the ledger, or you have run this again.")
+                                .formatted(name, e.getMessage()));
+                return ExitCode.UNKNOWN;
+            }
+            long leftMillis = Math.min(0, notedMillis - System.currentTimeMillis()) + Revocations.MAX_AGE.toMillis();
+            if (leftMillis > 0) {
+                common.progress("The ledger has the revocation. Waiting until no gateway can have missed it.");
+                Thread.sleep(leftMillis);
+            }
+            common.print(revoked.toJson().put("everywhere", true), "The token '" + name + "' is revoked.");
             return ExitCode.DONE;
+        }
+
+        private long note(IssuedToken revoked, GatewayConfig config) {
+            try (LedgerAccess ledger = LedgerAccess.open(common.dir());
+                    var session = new ClientSession(ledger, ledger.defaultMember())) {
+                int member = ledger.defaultMember();
+                var claimant = new Claimant(ledger.genesis(), member, ledger.clientKey(member), KeyLog.TOKENS);
+                try (PaymentKeys log = PaymentKeys.open(config.keyCache(), session.client(), claimant)) {
+                    return new Revocations(log, PaymentSecret.of(ledger.genesis(), claimant.memberKey()))
+                            .revoke(revoked.sha256(), PaymentKeys.within(timeout.duration()));
+                }
+            }
         }
     }
 }

@@ -11,6 +11,7 @@ import granary.cli.terminal.ExitCode;
 import granary.client.upgrade.OldPayer;
 import granary.client.upgrade.Upgrade;
 import granary.gateway.GatewayConfig;
+import granary.gateway.keys.OldGateway;
 import granary.protocol.genesis.Timing;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,7 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
     private static List<OldPayer> payers(Path dir) {
         GatewayConfig gateway = GatewayConfig.of(dir);
         return List.of(
+                new OldGateway(folder -> GatewayConfig.of(folder).data()),
                 new OldRuns(),
                 new OldImports(),
                 new OldFilePayer(gateway.fileJournal(), IbanTable.read(gateway.ibans())));

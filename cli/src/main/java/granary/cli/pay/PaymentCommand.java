@@ -33,6 +33,10 @@ public final class PaymentCommand extends BaseCommand {
         @Nullable
         String run;
 
+        @Option(names = "--key", paramLabel = "KEY", description = "An Idempotency-Key of the member's gateways.")
+        @Nullable
+        String key;
+
         @Option(names = "--message", paramLabel = "ID", description = "The MsgId of a bank file.")
         @Nullable
         String message;
@@ -42,7 +46,9 @@ public final class PaymentCommand extends BaseCommand {
         EndToEndSubject payment;
 
         PaymentSubject subject() {
-            if (message != null) {
+            if (key != null) {
+                return new RequestSubject(key);
+            } else if (message != null) {
                 return new MessageSubject(message);
             } else if (payment != null) {
                 return payment;

@@ -2,8 +2,10 @@ package granary.gateway.access;
 
 import granary.runtime.SetupException;
 import granary.runtime.monitor.ThrottledLog;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -12,8 +14,9 @@ public final class Authenticator {
     private static final String SCHEME = "Bearer ";
 
     private final ThrottledLog log = new ThrottledLog(LoggerFactory.getLogger(Authenticator.class));
-    private final String operatorSha256;
+    private final OperatorToken operator;
     private final TokenStore tokens;
+    private final RevokedTokens revocations;
     private final ApiCaller anonymous;
 
     /**
@@ -24,27 +27,48 @@ public final class Authenticator {
      */
     public record Identity(ApiCaller principal, Optional<String> refusedToken) {}
 
-    public Authenticator(byte[] operatorSecret, TokenStore tokens, Permission withoutToken) {
-        operatorSha256 = TokenStore.operatorSha256(operatorSecret);
+    public Authenticator(
+            OperatorToken operator, TokenStore tokens, RevokedTokens revocations, Permission withoutToken) {
+        this.operator = operator;
         this.tokens = tokens;
+        this.revocations = revocations;
         anonymous = ApiCaller.anonymous(withoutToken);
     }
 
+    /** Judges by what the gateway knows, without waiting. Most requests must also pass {@link #isUnrevoked}. */
     public Identity identify(@Nullable String authorization) {
         if (authorization == null) {
             return new Identity(anonymous, Optional.empty());
         }
-        String token = authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+        String token = tokenIn(authorization);
+        String sha256 = TokenStore.sha256(token);
+        if (sha256.equals(operator.sha256())) {
+            return identity(ApiCaller.OPERATOR, !tokens.isRetired(sha256) && !revocations.isKnownRevoked(sha256));
+        }
+        return recordOf(token)
+                .map(found -> identity(
+                        new ApiCaller(found.name(), found.grant()),
+                        found.isValidAt(Instant.now()) && !revocations.isKnownRevoked(sha256)))
+                .orElseGet(() -> new Identity(anonymous, Optional.of("?")));
+    }
+
+    /** Whether no gateway of the member has revoked the token. Throws if the ledger does not show that in time. */
+    public boolean isUnrevoked(String authorization, Supplier<Duration> timeLeft) {
+        return !revocations.isRevoked(TokenStore.sha256(tokenIn(authorization)), timeLeft);
+    }
+
+    public boolean isOpenToAll(Permission needed) {
+        return anonymous.grant().right().includes(needed);
+    }
+
+    private Identity identity(ApiCaller holder, boolean valid) {
+        return valid ? new Identity(holder, Optional.empty()) : new Identity(anonymous, Optional.of(holder.name()));
+    }
+
+    private static String tokenIn(String authorization) {
+        return authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
                 ? authorization.substring(SCHEME.length()).strip()
                 : "";
-        if (TokenStore.sha256(token).equals(operatorSha256)) {
-            return new Identity(ApiCaller.OPERATOR, Optional.empty());
-        }
-        Optional<IssuedToken> issued = recordOf(token);
-        return issued.filter(found -> found.isValidAt(Instant.now()))
-                .map(found -> new Identity(new ApiCaller(found.name(), found.grant()), Optional.empty()))
-                .orElseGet(() -> new Identity(
-                        anonymous, Optional.of(issued.map(IssuedToken::name).orElse("?"))));
     }
 
     private Optional<IssuedToken> recordOf(String token) {

@@ -1,6 +1,5 @@
 package granary.gateway.access;
 
-import granary.client.journal.MachineMemory;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
@@ -29,20 +28,18 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Stores the API tokens that an operator has made, one file for each. A token contains its own name, and its file is
- * read for every request. So a token that another process creates or revokes takes effect at once.
- *
- * @param revocations has a second record of each revoked token and the {@link TokenMarks}, which outlast a restore of
- *     {@code folder}
- * @param machine has a third record, which outlasts a snapshot of the disk
+ * read for every request. So a token that another process creates or revokes takes effect at once. The folder can be
+ * copied to the member's other gateways, and {@link Revocations} keeps any copy from reviving a token.
  */
-public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
+public record TokenStore(Path folder) {
+    static final String SHA256 = "[0-9a-f]{64}";
+
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
     private static final Pattern TOKEN = Pattern.compile("granary_(" + NAME + ")_[0-9a-f]{64}");
     private static final String SUFFIX = ".json";
 
-    public TokenStore(Path folder, Path revocations) {
-        this(folder, revocations, MachineMemory.LOCAL);
-    }
+    /** An empty file, named by a hash, stands for a revoked token that has no file, until the ledger has its note. */
+    private static final String RETIRED = ".retired";
 
     /**
      * Returns the new token, which cannot be shown again. A name is never reused, so that the access log is
@@ -53,64 +50,68 @@ public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
             throw new SetupException("the gateway itself uses the name '" + name + "'. Choose another");
         }
         String token = "granary_" + name + "_" + HexFormat.of().formatHex(KeyFile.newSecret());
-        write(folder, new IssuedToken(name, sha256(token), grant, now(), expires, Optional.empty()), false);
-        marks().make(name, sha256(token));
+        write(new IssuedToken(name, sha256(token), grant, now(), expires, Optional.empty()), false);
         return token;
     }
 
-    /** The revocation is on disk when this returns. */
+    /** Revokes the token in this folder, durably. Other gateways learn of that only from {@link Revocations}. */
     public IssuedToken revoke(String name) {
         IssuedToken revoked = find(name)
                 .orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder))
                 .revokedAt(now());
-        write(folder, revoked, true);
-        write(revocations, revoked, true);
-        marks().remove(name);
-        memory().noteRevoked(revoked.sha256());
+        write(revoked, true);
         return revoked;
-    }
-
-    /** Writes down again the revocations that a snapshot has taken off the disk, before a reboot takes them too. */
-    public void repeatForgottenRevocations() {
-        for (String name : names()) {
-            if (marks().lastMarked(name)
-                    .filter(sha256 -> memory().isRevoked(sha256) && marks().vouchFor(name, sha256))
-                    .isPresent()) {
-                marks().remove(name);
-            }
-        }
-    }
-
-    /** Whether anything shows that the operator's own token has not been replaced since. If so, it is marked again. */
-    public boolean keepOperators(byte[] secret) {
-        String sha256 = operatorSha256(secret);
-        boolean marked = marks().vouchFor(ApiCaller.OPERATOR.name(), sha256);
-        if (memory().isRevoked(sha256) || !memory().isOperators(sha256).orElse(marked)) {
-            return false;
-        } else if (!marked) {
-            marks().make(ApiCaller.OPERATOR.name(), sha256);
-        }
-        memory().noteOperators(sha256);
-        return true;
-    }
-
-    /** Makes this the operator's own token, and revokes the last one. */
-    public void replaceOperators(byte[] secret) {
-        marks().lastMarked(ApiCaller.OPERATOR.name()).ifPresent(memory()::noteRevoked);
-        marks().make(ApiCaller.OPERATOR.name(), operatorSha256(secret));
-        memory().noteOperators(operatorSha256(secret));
     }
 
     public List<IssuedToken> all() {
         return names().stream().flatMap(name -> find(name).stream()).toList();
     }
 
-    private List<String> names() {
+    /** Revokes the token with this hash, whether or not it is still the one of that name. */
+    void revokeByHash(String name, String sha256) {
+        retire(sha256);
+        if (names().contains(name)
+                && find(name).filter(token -> token.sha256().equals(sha256)).isPresent()) {
+            revoke(name);
+        }
+    }
+
+    void retire(String sha256) {
+        try {
+            Folders.sync(Files.write(Files.createDirectories(folder).resolve(sha256 + RETIRED), new byte[0]));
+            Folders.sync(folder);
+            Folders.sync(folder.resolve(".."));
+        } catch (IOException e) {
+            throw new SetupException("cannot write in " + folder + ": " + e, e);
+        }
+    }
+
+    boolean isRetired(String sha256) {
+        return Files.exists(folder.resolve(sha256 + RETIRED));
+    }
+
+    List<String> retired() {
+        return namesEndingIn(RETIRED);
+    }
+
+    void forgetRetired(String sha256) {
+        try {
+            Files.deleteIfExists(folder.resolve(sha256 + RETIRED));
+        } catch (IOException e) {
+            throw new SetupException("cannot write in " + folder + ": " + e, e);
+        }
+    }
+
+    List<String> names() {
+        return namesEndingIn(SUFFIX);
+    }
+
+    private List<String> namesEndingIn(String suffix) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString())
-                    .filter(file -> file.endsWith(SUFFIX))
+                    .filter(file -> file.endsWith(suffix))
                     .sorted()
-                    .map(file -> file.substring(0, file.length() - SUFFIX.length()))
+                    .map(file -> file.substring(0, file.length() - suffix.length()))
                     .toList();
         } catch (NoSuchFileException _) {
             return List.of();
@@ -137,31 +138,8 @@ public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
         }
     }
 
-    static String operatorSha256(byte[] secret) {
-        return sha256(HexFormat.of().formatHex(secret));
-    }
-
-    private TokenMemory memory() {
-        return new TokenMemory(machine, revocations);
-    }
-
-    private TokenMarks marks() {
-        return new TokenMarks(revocations);
-    }
-
-    /** A token whose mark is gone or is a copy may have been revoked meanwhile, and so counts as revoked. */
-    private Optional<IssuedToken> find(String name) {
-        return read(folder, name)
-                .map(issued -> read(revocations, name)
-                        .filter(revoked -> revoked.sha256().equals(issued.sha256()))
-                        .orElse(issued))
-                .map(issued -> marks().vouchFor(name, issued.sha256()) && !memory().isRevoked(issued.sha256())
-                        ? issued
-                        : issued.revokedAt(now()));
-    }
-
-    private static Optional<IssuedToken> read(Path folder, String name) {
-        Path file = fileOf(folder, name);
+    Optional<IssuedToken> find(String name) {
+        Path file = fileOf(name);
         try {
             return Optional.of(IssuedToken.read(name, JsonMapper.shared().readTree(Files.readAllBytes(file))));
         } catch (NoSuchFileException _) {
@@ -173,8 +151,8 @@ public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
         }
     }
 
-    private static void write(Path folder, IssuedToken token, boolean replacing) {
-        Path file = fileOf(folder, token.name());
+    private void write(IssuedToken token, boolean replacing) {
+        Path file = fileOf(token.name());
         try {
             Files.createDirectories(folder);
             Path partial = Files.createTempFile(folder, ".writing", null);
@@ -202,7 +180,7 @@ public record TokenStore(Path folder, Path revocations, MachineMemory machine) {
         }
     }
 
-    private static Path fileOf(Path folder, String name) {
+    private Path fileOf(String name) {
         if (!name.matches(NAME)) {
             throw new SetupException("a token's name has 1 to 40 small letters, digits and dashes");
         }

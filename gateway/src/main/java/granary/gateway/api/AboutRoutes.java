@@ -1,6 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.answer.RangeReading;
+import granary.client.keys.KeyProgress;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
@@ -8,6 +9,7 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
+import granary.gateway.keys.KeyReadiness;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Seal;
 import granary.runtime.metrics.Exposition;
@@ -24,14 +26,18 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The HTTP routes that describe the gateway: OpenAPI, readiness, health, metrics, genesis and the list of errors. */
 public record AboutRoutes(
-        GatewayServices services, Path genesisFile, Optional<Instant> certificateExpires, GatewayReadiness readiness)
+        GatewayServices services,
+        Path genesisFile,
+        Optional<Instant> certificateExpires,
+        GatewayReadiness readiness,
+        KeyReadiness keys)
         implements RouteGroup {
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.get("/openapi.json", admission.admit(RequestClass.PUBLIC, AboutRoutes::description));
         routes.get("/ready", admission.admitProbe(this::ready));
-        routes.get("/health", admission.admit(RequestClass.READING, this::health));
-        routes.get("/metrics", admission.admit(RequestClass.READING, call -> metrics(call, admission)));
+        routes.get("/health", admission.admit(RequestClass.MONITORING, this::health));
+        routes.get("/metrics", admission.admit(RequestClass.MONITORING, call -> metrics(call, admission)));
         routes.get("/v1/genesis", admission.admit(RequestClass.READING, this::genesis));
         routes.get("/v1/errors", admission.admit(RequestClass.PUBLIC, AboutRoutes::errors));
     }
@@ -43,7 +49,12 @@ public record AboutRoutes(
     }
 
     private void ready(ApiCall call) {
-        if (!readiness.check(call.elapsed()).join()) {
+        KeyProgress progress = keys.progress();
+        if (!progress.ready()) {
+            throw Problem.UNANSWERED.because(KeyReadiness.explain(progress));
+        } else if (!services.reads().hasFloor()) {
+            throw Problem.UNANSWERED.because("too few executors have answered since the gateway started");
+        } else if (!readiness.check(call.elapsed()).join()) {
             throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
         }
         call.answer(Json.object().put("ready", true));
@@ -56,18 +67,32 @@ public record AboutRoutes(
                         _ -> services.client().read(LeafRange.of(0), GatewayReadiness.TIMEOUT),
                         RangeReading::height)
                 .seal();
-        call.answer(Json.object()
+        KeyProgress progress = keys.progress();
+        ObjectNode json = Json.object()
                 .put("network", services.genesis().network().toString())
                 .put("height", seal.height())
-                .put("time", Json.time(seal.timeMillis())));
+                .put("time", Json.time(seal.timeMillis()));
+        json.putObject("keys")
+                .put("ready", progress.ready())
+                .put("awaits_upgrade", progress.awaitsUpgrade())
+                .put("read", progress.read())
+                .put("total", progress.size());
+        call.answer(json);
     }
 
     private void metrics(ApiCall call, RequestAdmission admission) {
         call.grant().requireEveryAccount();
         var page = new Exposition();
         admission.addTo(page);
-        page.gauge("granary_gateway_ready", "1 if its last check proved a fresh answer. Each scrape begins a check.")
-                .sample(readiness.wasReady() ? 1 : 0);
+        KeyProgress progress = keys.progress();
+        page.gauge(
+                        "granary_gateway_ready",
+                        "1 if it can pay, and its last check proved a fresh answer. Each scrape begins a check.")
+                .sample(progress.ready() && services.reads().hasFloor() && readiness.wasReady() ? 1 : 0);
+        page.gauge("granary_gateway_keys_read", "Uses of the member's payment keys that its cache has.")
+                .sample(progress.read());
+        page.gauge("granary_gateway_keys_unread", "Uses of the member's payment keys that it has yet to read.")
+                .sample(progress.size() - progress.read());
         var _ = readiness.check();
         page.gauge("granary_gateway_certificate_expiry_seconds", "When its TLS certificate expires, if it has one.");
         certificateExpires.ifPresent(time -> page.seconds(time.toEpochMilli()));

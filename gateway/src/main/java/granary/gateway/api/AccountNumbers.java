@@ -1,10 +1,13 @@
 package granary.gateway.api;
 
 import granary.client.trade.ProofBundle;
+import granary.gateway.keys.KeyOutcome;
+import granary.protocol.state.Outcome;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,6 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
  * does not count the openings that are still on their way. This class is thread-safe.
  */
 final class AccountNumbers {
+    private static final int SKIP_BITS_PER_TRY = 4;
+    private static final int MAX_SKIP_BITS = 12;
+
     private final Set<Long> reserved = new HashSet<>();
 
     /** By member. A request may have read the ledger's next number before another's opening settled. */
@@ -22,9 +28,16 @@ final class AccountNumbers {
     /** The numbers of one request. Closing gives back those that it has not used. */
     final class Reservation implements AutoCloseable {
         private final Map<Long, Integer> memberByNumber = new HashMap<>();
+        private int tries;
 
-        /** Returns the operations with a number in place of each opening's member. Mistakes are left for their reader. */
+        /**
+         * Returns the operations with a number in place of each opening's member. Mistakes are left for their reader.
+         * From the third try on some numbers are skipped at random, or a busier gateway could be first every time.
+         */
         JsonNode fillIn(JsonNode operations, ProofBundle proofBundle) {
+            close();
+            int skipped = ThreadLocalRandom.current()
+                    .nextInt(1 << Math.min(MAX_SKIP_BITS, SKIP_BITS_PER_TRY * Math.max(0, tries++ - 1)));
             int members = proofBundle.genesis().members().size();
             Set<Long> named = operations
                     .valueStream()
@@ -35,7 +48,8 @@ final class AccountNumbers {
             for (JsonNode item : filled) {
                 int member = item.path("member").isInt() ? item.get("member").intValue() : -1;
                 if (isOpening(item) && !item.has("account") && member >= 0 && member < members) {
-                    long number = reserve(member, proofBundle.nextAccount(member), members, named);
+                    long number =
+                            reserve(member, proofBundle.nextAccount(member) + (long) skipped * members, members, named);
                     memberByNumber.put(number, member);
                     ((ObjectNode) item).put("account", number).remove("member");
                 }
@@ -43,8 +57,21 @@ final class AccountNumbers {
             return filled;
         }
 
-        /** Says that the openings have settled, or may yet. */
-        void use() {
+        Set<Long> chosen() {
+            return Set.copyOf(memberByNumber.keySet());
+        }
+
+        /** Keeps the numbers from other requests if this one's own transaction has settled, or may yet. */
+        void endAs(KeyOutcome outcome) {
+            if (outcome instanceof KeyOutcome.Unknown
+                    || (outcome instanceof KeyOutcome.Ran ran
+                            && ran.own().isPresent()
+                            && ran.outcome() == Outcome.SETTLED)) {
+                use();
+            }
+        }
+
+        private void use() {
             synchronized (AccountNumbers.this) {
                 memberByNumber.forEach((number, member) -> highestOpened.merge(member, number, Math::max));
             }

@@ -95,7 +95,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         Set<PublicKey> ours =
                 draft.signersIn(wallet).stream().map(Signer::publicKey).collect(Collectors.toSet());
         DraftSummary words = DraftSummary.of(draft, ours);
-        ObjectNode json = OutcomeJson.putKey(Json.object(), draft.key())
+        ObjectNode json = Json.putKey(Json.object(), draft.key())
                 .put("opens", Json.time(draft.opensMillis()))
                 .put("closes", Json.time(draft.closesMillis()))
                 .put("text", words.text());

@@ -1,32 +1,44 @@
 package granary.gateway.api;
 
 import granary.client.GranaryClient;
-import granary.client.journal.JournalRecovery;
-import granary.client.journal.PaymentJournal;
+import granary.client.keys.PaymentKeys;
+import granary.client.trade.TradeException;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
- * Keeps the gateway's reads monotonic. It answers no read from below the gateway's own floor, which survives a restart,
- * or from below the floor that the caller gives.
+ * Keeps the gateway's reads monotonic. It answers no read from below the gateway's own floor, or from below the floor
+ * that the caller gives. The own floor is never stored. It is taken at the start from the executors, which
+ * have all that any gateway has shown.
  */
 public final class FreshReads {
     private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Duration ONE_TRY = Duration.ofSeconds(30);
 
     private final GranaryClient client;
-    private final PaymentJournal journal;
-    private final JournalRecovery recovery;
+    private final CountDownLatch floorFound = new CountDownLatch(1);
 
-    public FreshReads(GranaryClient client, PaymentJournal journal, JournalRecovery recovery) {
-        this.recovery = recovery;
+    public FreshReads(GranaryClient client) {
         this.client = client;
-        this.journal = journal;
-        client.raiseFloor(journal.floor());
+    }
+
+    /** Tries until the gateway has its floor, or the thread is interrupted. */
+    public void findFloor(PaymentKeys log) throws InterruptedException {
+        while (!hasFloor()) {
+            try {
+                shown(log.barrier(PaymentKeys.within(ONE_TRY)));
+                floorFound.countDown();
+            } catch (TradeException _) {
+                Thread.sleep(PAUSE.multipliedBy(10));
+            }
+        }
     }
 
     /**
@@ -50,20 +62,20 @@ public final class FreshReads {
         }
     }
 
-    /** A restored journal has lost its floor, and waits some seconds for a seal that is above all that it has shown. */
-    void awaitOwnFloor(Supplier<Duration> timeLeft) throws InterruptedException {
-        while (!recovery.secureFloor(timeLeft.get())) {
-            if (timeLeft.get().compareTo(PAUSE.multipliedBy(10)) < 0) {
-                throw Problem.BELOW_FLOOR.because("the journal was restored or copied, and the ledger has not been seen"
-                        + " to pass all that the gateway may have shown before");
-            }
-            Thread.sleep(PAUSE.multipliedBy(4));
+    /** Raises the gateway's floor. It must be called before anything of that verified height leaves the gateway. */
+    public void shown(long height) {
+        if (height > client.floor()) {
+            client.raiseFloor(height);
         }
     }
 
-    /** Raises the gateway's floor. It must be called before anything of that verified height leaves the gateway. */
-    public void shown(long height) {
-        journal.raiseFloor(height);
-        client.raiseFloor(height);
+    boolean hasFloor() {
+        return floorFound.getCount() == 0;
+    }
+
+    public void awaitOwnFloor(Supplier<Duration> timeLeft) throws InterruptedException {
+        if (!floorFound.await(timeLeft.get().toNanos(), TimeUnit.NANOSECONDS)) {
+            throw Problem.UNANSWERED.because("too few executors have answered since the gateway started");
+        }
     }
 }

@@ -1,19 +1,18 @@
 package granary.gateway.api;
 
 import granary.client.GranaryClient;
-import granary.client.journal.JournalRecovery;
-import granary.client.journal.PaymentJournal;
 import granary.client.trade.ProofBundle;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import granary.gateway.keys.KeyLogs;
+import granary.gateway.keys.RequestKeys;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 
 /**
- * The ledger client, the journal and the other services that all HTTP routes share.
+ * The ledger client, the key logs and the other services that all HTTP routes share.
  *
  * @param member the member as which the gateway connects, with {@code clientKey}
  */
@@ -24,8 +23,8 @@ public record GatewayServices(
         Signer clientKey,
         GranaryClient client,
         KeyLogs keys,
-        PaymentJournal journal,
-        JournalRecovery recovery,
+        RequestKeys requestKeys,
+        Receipts receipts,
         FreshReads reads,
         OutcomeLookups outcomes) {
     public Genesis genesis() {

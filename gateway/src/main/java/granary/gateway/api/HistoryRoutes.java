@@ -213,9 +213,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         if (entry.counterparty() != Entry.NOBODY) {
             json.put("counterparty", entry.counterparty());
         }
-        return OutcomeJson.putKey(json, entry.transaction())
-                .put("step", entry.step())
-                .put("reference", entry.reference());
+        return Json.putKey(json, entry.transaction()).put("step", entry.step()).put("reference", entry.reference());
     }
 
     private static void write(OutputStream out, String event) throws IOException {

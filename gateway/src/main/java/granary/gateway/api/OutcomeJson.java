@@ -12,22 +12,15 @@ import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
-import java.util.List;
-import java.util.function.Function;
+import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes a transaction's outcome, with its proof, as the JSON that callers receive. */
 final class OutcomeJson {
     private OutcomeJson() {}
 
-    static ObjectNode putKey(ObjectNode json, TransactionKey key) {
-        return json.put("origin", Long.toString(key.origin()))
-                .put("id", key.id().toString())
-                .put("body_hash", key.bodyHash().toString());
-    }
-
     static ObjectNode brief(Answer answer) {
-        ObjectNode json = putKey(Json.object(), answer.key()).put("outcome", answer.toString());
+        ObjectNode json = Json.putKey(Json.object(), answer.key()).put("outcome", answer.toString());
         if (answer instanceof Answer.Saved saved) {
             json.put("height", saved.height()).put("position", saved.position());
             if (!saved.proof().isOwn()) {
@@ -35,21 +28,6 @@ final class OutcomeJson {
             }
         }
         return json;
-    }
-
-    static ObjectNode totals(List<Answer> answers) {
-        Function<Class<?>, Long> count =
-                kind -> answers.stream().filter(kind::isInstance).count();
-        long height = answers.stream()
-                .mapToLong(answer -> answer instanceof Answer.Saved saved ? saved.height() : 0)
-                .max()
-                .orElse(0);
-        return Json.object()
-                .put("settled", count.apply(Answer.Settled.class))
-                .put("refused", count.apply(Answer.Refused.class))
-                .put("expired", count.apply(Answer.Expired.class))
-                .put("unknown", count.apply(Answer.Unknown.class))
-                .put("height", height);
     }
 
     static ObjectNode proven(Answer answer) {
@@ -61,18 +39,30 @@ final class OutcomeJson {
         };
     }
 
-    static ObjectNode proven(Answer answer, Transaction transaction) {
-        return proven(answer).put("transaction", Json.base64(transaction.bytes().array()));
+    /** A transaction that was never ordered may be kept nowhere. */
+    static ObjectNode proven(Answer answer, Optional<Transaction> transaction) {
+        ObjectNode json = proven(answer);
+        transaction.ifPresent(
+                known -> json.put("transaction", Json.base64(known.bytes().array())));
+        return json;
     }
 
-    /** Answers a request that sent this transaction. */
-    static void report(ApiCall call, Answer answer, Transaction transaction, Genesis genesis) {
+    static ObjectNode withReceipt(Answer answer, Optional<Transaction> transaction, Genesis genesis) {
         ObjectNode json = proven(answer, transaction);
-        if (answer instanceof Answer.Saved saved) {
-            json.set("receipt", Json.tree(new ReceiptFile(transaction, saved.proof()).toJson(genesis)));
+        if (answer instanceof Answer.Saved saved && transaction.isPresent()) {
+            json.set("receipt", Json.tree(new ReceiptFile(transaction.get(), saved.proof()).toJson(genesis)));
+            if (answer instanceof Answer.Settled) {
+                putOpenedAccounts(json, transaction.get());
+            }
         }
+        return json;
+    }
+
+    /** Answers a request that has sent this transaction. */
+    static void report(ApiCall call, Answer answer, Optional<Transaction> transaction, Genesis genesis) {
+        ObjectNode json = withReceipt(answer, transaction, genesis);
         switch (answer) {
-            case Answer.Settled _ -> call.answer(withOpenedAccounts(json, transaction));
+            case Answer.Settled _ -> call.answer(json);
             case Answer.Unknown(TransactionKey key) -> {
                 call.context()
                         .header("Location", "/v1/transactions/" + key.origin() + "/" + key.id() + "/" + key.bodyHash());
@@ -90,13 +80,12 @@ final class OutcomeJson {
         }
     }
 
-    private static ObjectNode withOpenedAccounts(ObjectNode json, Transaction transaction) {
+    private static void putOpenedAccounts(ObjectNode json, Transaction transaction) {
         for (Operation operation : transaction.body().operations()) {
             if (operation instanceof Operation.OpenAccount opening) {
                 json.withArrayProperty("accounts").add(opening.account());
             }
         }
-        return json;
     }
 
     private static ObjectNode putProof(ObjectNode json, OutcomeProof proof) {

@@ -17,9 +17,10 @@ import java.util.Map;
  * remembered from one request to the next.
  */
 record PayerReader(GranaryClient client, Wallet wallet, AssetScaleCache scales) {
-    record Payer(AssetId asset, int scale, List<Signer> signers) {}
+    /** The signers are those that the wallet has, which may be fewer than the threshold. */
+    record Payer(AssetId asset, int scale, List<Signer> signers, int threshold) {}
 
-    /** Throws unless the wallet can sign for every payer. */
+    /** Throws unless every payer exists. */
     Map<Long, Payer> of(List<Long> numbers, ApiCall call) {
         Map<Long, Account> present = new AccountFinder(client).find(numbers, call::timeLeft);
         var payers = new HashMap<Long, Payer>();
@@ -34,11 +35,10 @@ record PayerReader(GranaryClient client, Wallet wallet, AssetScaleCache scales) 
     }
 
     private Payer payer(Account account, ApiCall call) {
-        List<Signer> signers = wallet.signersFor(account);
-        if (signers.size() < account.keys().threshold()) {
-            throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
-                    .formatted(account.number(), account.keys().threshold(), signers.size()));
-        }
-        return new Payer(account.asset(), scales.scaleOf(account.asset(), call.timeLeft()), signers);
+        return new Payer(
+                account.asset(),
+                scales.scaleOf(account.asset(), call.timeLeft()),
+                wallet.signersFor(account),
+                account.keys().threshold());
     }
 }

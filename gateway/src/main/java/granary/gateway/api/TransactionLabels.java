@@ -5,6 +5,7 @@ import granary.gateway.http.RequestFields;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.References;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
@@ -19,6 +20,10 @@ record TransactionLabels(Optional<TransactionId> id, String reference, Bytes mem
             throw Problem.BAD_REQUEST.because("the id's time lies ahead; use a draft for a transaction that must wait");
         }
         return new TransactionLabels(id, referenceIn(fields), memoIn(fields));
+    }
+
+    boolean areThoseOf(TransactionBody body) {
+        return id.orElse(body.id()).equals(body.id()) && reference.equals(body.reference()) && memo.equals(body.memo());
     }
 
     static String referenceIn(RequestFields fields) {

@@ -15,12 +15,12 @@ import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * The HTTP routes that submit a transaction that somebody else has signed, and look up an outcome. Such a transaction
- * brings its own id, so the journal need not hold it.
+ * brings its own id, so it needs no idempotency key.
  */
 public record TransactionRoutes(GatewayServices services) implements RouteGroup {
     @Override
@@ -34,15 +34,15 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
     private void submit(ApiCall call) {
         Transaction transaction = verified(call.body(List.of("transaction")).text("transaction"));
         call.beginSending();
-        Answer answer = ask(transaction.key(), () -> services.client().submit(transaction, call.timeLeft()));
+        Answer answer = shown(services.client().submit(transaction, call.timeLeft()));
         call.count(answer);
-        OutcomeJson.report(call, answer, transaction, services.genesis());
+        OutcomeJson.report(call, answer, Optional.of(transaction), services.genesis());
     }
 
     /** An outcome is final, so it is as true at the caller's floor as at any other height. */
     private void outcome(ApiCall call) {
         TransactionKey key = keyIn(call);
-        Answer answer = ask(key, () -> services.outcomes().ask(call, key, call.timeLeft()));
+        Answer answer = shown(services.outcomes().ask(call, key, call.timeLeft()));
         if (answer instanceof Answer.Unknown) {
             call.answerUnknown(OutcomeJson.brief(answer));
         } else {
@@ -50,10 +50,8 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
         }
     }
 
-    /** The answer is not stored in the journal, because a caller with no token could then fill the disk. */
-    private Answer ask(TransactionKey key, Supplier<CompletableFuture<Answer>> question) {
-        Answer answer =
-                services.journal().answer(key).orElseGet(() -> question.get().join());
+    private Answer shown(CompletableFuture<Answer> question) {
+        Answer answer = question.join();
         if (answer instanceof Answer.Saved saved) {
             services.reads().shown(saved.receipt().seal().height());
         }

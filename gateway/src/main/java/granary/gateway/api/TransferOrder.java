@@ -33,6 +33,10 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
 
     /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
     TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending, TransactionId otherwise) {
+        if (payer.signers().size() < payer.threshold()) {
+            throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
+                    .formatted(from, payer.threshold(), payer.signers().size()));
+        }
         if (!asset.orElse(payer.asset()).equals(payer.asset())) {
             throw Problem.WRONG_ASSET.because(
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));

@@ -36,7 +36,7 @@ public final class ApiCall {
     private static final int HASH_DIGITS = 64;
     private static final int ROUTE_HASH_DIGITS = 16;
 
-    /** What the journal and the log keep for a transaction, beyond what the request's body held. */
+    /** What the cache of keys and the log keep for a transaction, beyond what the request's body held. */
     private static final long STORED_BYTES = 1024;
 
     private final Context context;
@@ -101,7 +101,7 @@ public final class ApiCall {
 
     /** Returns whether the caller's token has neither been revoked nor expired since the request began. */
     public boolean isStillAdmitted() {
-        return admission.stillKnows(context, notes.caller());
+        return admission.stillKnows(context, notes, this::timeLeft);
     }
 
     /**
@@ -131,9 +131,18 @@ public final class ApiCall {
         notes.beginSending();
     }
 
+    /** Says that a key's use has defeated all that this request had sent, or has shown its outcome. */
+    public void endSending() {
+        notes.endSending();
+    }
+
     /** Counts the outcome of a transaction that this request sent. */
     public void count(Answer answer) {
-        admission.count(answer);
+        count(answer.toString());
+    }
+
+    public void count(String outcome) {
+        admission.count(outcome);
     }
 
     public Optional<String> query(String name) {

@@ -1,6 +1,5 @@
 package granary.gateway.http;
 
-import granary.client.journal.KeyReusedException;
 import granary.client.trade.TradeException;
 import granary.gateway.access.NotGrantedException;
 import granary.protocol.codec.MalformedException;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
@@ -29,19 +29,23 @@ import tools.jackson.databind.node.ObjectNode;
 /** Maps any exception that ends a request to an RFC 9457 problem from the {@link ErrorCatalogue}. */
 public final class ErrorMapper {
     private static final Logger LOG = LoggerFactory.getLogger(ErrorMapper.class);
+    private static final Duration SOON = Duration.ofSeconds(1);
     private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final AtomicLong loggedNanos = new AtomicLong(System.nanoTime() - QUIET_NANOS);
     private volatile boolean stopping;
 
-    public void addTo(JavalinConfig config) {
-        config.routes.exception(
-                Exception.class, (e, context) -> problem(e, context).answer(context));
+    /** The supplier says how soon a request that was unanswered is worth sending again. */
+    public void addTo(JavalinConfig config, Supplier<Duration> retryAfter) {
+        config.routes.exception(Exception.class, (e, context) -> {
+            ProblemException problem = problem(e, context);
+            problem.answer(context, problem.is(Problem.UNANSWERED) ? retryAfter.get() : SOON);
+        });
         config.routes.exception(HttpResponseException.class, (e, context) -> {
             if (e instanceof MethodNotAllowedResponse) {
                 e.getDetails().values().forEach(methods -> context.header("Allow", methods));
             }
-            ofStatus(e.getStatus(), "/openapi.json lists the routes").answer(context);
+            ofStatus(e.getStatus(), "/openapi.json lists the routes").answer(context, SOON);
         });
         config.jetty.modifyServer(server -> server.setErrorHandler(this::answerMalformedRequest));
     }
@@ -60,11 +64,16 @@ public final class ErrorMapper {
                 Optional.ofNullable(wrapped.getCause()).flatMap(ErrorMapper::foreseen);
             case TradeException trade -> Optional.of(of(trade.reason()).because(detail));
             case NotGrantedException _ -> Optional.of(Problem.NOT_GRANTED.because(detail));
-            case KeyReusedException _ -> Optional.of(Problem.KEY_REUSED.because(detail));
             case MalformedException _ -> Optional.of(Problem.BAD_REQUEST.because(detail));
             case TimeoutException _ -> Optional.of(Problem.UNANSWERED.because(detail));
             default -> Optional.empty();
         };
+    }
+
+    /** Returns the problem if the failure is a mistake in the request itself, and not in its token. */
+    public static Optional<ProblemException> mistake(Throwable failure) {
+        return foreseen(failure)
+                .filter(problem -> problem.retry() == RetryAdvice.CORRECTED && !problem.is(Problem.NOT_GRANTED));
     }
 
     /** Once a request may have sent something, no failure may tell its caller that it did nothing. */

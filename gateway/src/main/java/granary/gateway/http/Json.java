@@ -2,6 +2,7 @@ package granary.gateway.http;
 
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.JsonErrors;
+import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -56,6 +57,12 @@ public final class Json {
     /** Returns bytes that do not depend on the spacing or on the order of the fields. */
     public static byte[] canonical(JsonNode json) {
         return STRICT.writer().with(JsonNodeFeature.WRITE_PROPERTIES_SORTED).writeValueAsBytes(json);
+    }
+
+    public static ObjectNode putKey(ObjectNode json, TransactionKey key) {
+        return json.put("origin", Long.toString(key.origin()))
+                .put("id", key.id().toString())
+                .put("body_hash", key.bodyHash().toString());
     }
 
     public static String base64(Encodable value) {

@@ -16,10 +16,8 @@ public enum Problem {
     FOREIGN_ORIGIN(403, RetryAdvice.CORRECTED, "Pages from that origin may not make this request"),
     NOT_FOUND(404, RetryAdvice.CORRECTED, "There is no such thing"),
     WRONG_METHOD(405, RetryAdvice.CORRECTED, "The route does not take that method"),
-    KEY_FORGOTTEN(409, RetryAdvice.LOOK_UP, "The Idempotency-Key has paid, and the journal was restored without it"),
-    KEY_USED_ELSEWHERE(
-            409, RetryAdvice.LOOK_UP, "Another of the member's journals has used the Idempotency-Key for this account"),
     KEY_USED(409, RetryAdvice.LOOK_UP, "The key has been used, so it cannot be cancelled"),
+    KEY_FORGOTTEN(409, RetryAdvice.LOOK_UP, "The key was used in release 0.2, and only a trace of its request is left"),
     TOO_LARGE(413, RetryAdvice.CORRECTED, "The request is too large"),
     WRONG_HOST(421, RetryAdvice.CORRECTED, "The gateway does not answer to that name"),
     KEY_REUSED(422, RetryAdvice.CORRECTED, "The Idempotency-Key was first used for another request"),
@@ -30,7 +28,8 @@ public enum Problem {
     NO_ROUTE(422, RetryAdvice.CORRECTED, "No route can carry the payment into the payee's bank now"),
     MISSING_SIGNER(422, RetryAdvice.CORRECTED, "The gateway does not hold a key that must sign"),
     NOT_A_SIGNER(422, RetryAdvice.CORRECTED, "The draft has no use for that key"),
-    EXPIRED(422, RetryAdvice.NEW_KEY, "The transaction did not run within its window, and never will"),
+    EXPIRED(422, RetryAdvice.NEW_KEY, "It did not run within its window or by its deadline, and never will"),
+    CANCELLED(422, RetryAdvice.NEW_KEY, "The key was cancelled, and will never pay"),
     BUSY(429, RetryAdvice.SAME, "The caller has too many requests of this kind in progress"),
     OVER_QUOTA(429, RetryAdvice.SAME, "The caller has used up its share of the disk or of the look-ups, for now"),
     INTERNAL(500, RetryAdvice.SAME, "The gateway has a fault, and the outcome is unknown"),
@@ -38,7 +37,7 @@ public enum Problem {
     BELOW_FLOOR(503, RetryAdvice.SAME, "The ledger has not been seen to reach that height"),
     SIGNER_UNAVAILABLE(
             503, RetryAdvice.SAME, "A key cannot sign now: its HSM, or its route's gateway, is away or locked"),
-    JOURNAL_FAILED(503, RetryAdvice.SAME, "The gateway cannot use its journal, and the outcome is unknown");
+    JOURNAL_FAILED(503, RetryAdvice.SAME, "The gateway cannot write to its disk, and the outcome is unknown");
 
     private final int status;
     private final RetryAdvice retry;

@@ -2,6 +2,7 @@ package granary.gateway.http;
 
 import granary.protocol.codec.Encodable;
 import io.javalin.http.Context;
+import java.time.Duration;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -47,14 +48,14 @@ public final class ProblemException extends RuntimeException {
         return type.toJson().put("detail", getMessage()).setAll(extensions);
     }
 
-    void answer(Context context) {
+    void answer(Context context, Duration retryAfter) {
         RequestLogContext.find(context).ifPresent(notes -> notes.fail(type.code()));
         if (context.res().isCommitted()) {
             ResponseBody.cut(context);
             return;
         }
         if (type.retry() == RetryAdvice.SAME) {
-            context.header("Retry-After", "1");
+            context.header("Retry-After", Long.toString(retryAfter.toSeconds()));
         }
         if (type.equals(Problem.NO_TOKEN.type())) {
             context.header("WWW-Authenticate", "Bearer");

@@ -1,6 +1,5 @@
 package granary.gateway.http;
 
-import granary.client.answer.Answer;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.ApiCaller;
 import granary.gateway.access.Authenticator;
@@ -16,11 +15,13 @@ import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
 import tools.jackson.databind.JsonNode;
@@ -100,6 +101,9 @@ public final class RequestAdmission {
                 share.hold(0);
                 var call = new ApiCall(context, requestClass.maxBodyBytes, share, List.of(parameters), this, notes);
                 notes.acceptQuery();
+                if (!isUnrevoked(context, requestClass, call::timeLeft)) {
+                    throw Problem.NO_TOKEN.because("that token is revoked");
+                }
                 if (requestClass == RequestClass.STREAMING) {
                     // A stream can last for weeks, or until the gateway is killed.
                     log.request(caller, notes.line().put("result", "begun"));
@@ -141,11 +145,19 @@ public final class RequestAdmission {
                 .sample(log.failures());
     }
 
-    boolean stillKnows(Context context, ApiCaller caller) {
+    boolean stillKnows(Context context, RequestLogContext notes, Supplier<Duration> timeLeft) {
         return authenticator
-                .identify(context.header("Authorization"))
-                .principal()
-                .equals(caller);
+                        .identify(context.header("Authorization"))
+                        .principal()
+                        .equals(notes.caller())
+                && isUnrevoked(context, notes.requestClass().orElseThrow(), timeLeft);
+    }
+
+    /** A token that the request does not need is not confirmed. Nor is a monitor's, which must see a halt. */
+    private boolean isUnrevoked(Context context, RequestClass requestClass, Supplier<Duration> timeLeft) {
+        return requestClass == RequestClass.MONITORING
+                || authenticator.isOpenToAll(requestClass.needs)
+                || authenticator.isUnrevoked(String.valueOf(context.header("Authorization")), timeLeft);
     }
 
     void logSignature(ApiCaller caller, JsonNode line, long storedBytes) {
@@ -158,8 +170,8 @@ public final class RequestAdmission {
         }
     }
 
-    void count(Answer answer) {
-        metrics.outcome(answer);
+    void count(String outcome) {
+        metrics.outcome(outcome);
     }
 
     private void ended(Context context, long millis) {

@@ -13,6 +13,8 @@ public enum RequestClass {
     /** Requests whose answers reveal nothing of the ledger. */
     PUBLIC(Permission.NONE, 384, 0, 192 << 10),
     READING(Permission.READ, 768, 0, 128 << 10),
+    /** Health and metrics. */
+    MONITORING(Permission.READ, 768, 0, 128 << 10),
     /** The console's view of the network, its blocks and its batches, which show every account. */
     WATCHING(Permission.READ, 96, 0, 2 << 20),
     /** Reads of lists, whose answers can take a megabyte or two. */

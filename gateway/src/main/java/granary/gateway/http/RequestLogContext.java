@@ -64,6 +64,10 @@ final class RequestLogContext {
         sending = true;
     }
 
+    void endSending() {
+        sending = false;
+    }
+
     boolean mayHaveSent() {
         return sending;
     }

@@ -1,6 +1,5 @@
 package granary.gateway.http;
 
-import granary.client.answer.Answer;
 import granary.runtime.metrics.Exposition;
 import granary.runtime.monitor.MetricsRegistry;
 import java.util.List;
@@ -35,12 +34,12 @@ final class RequestMetrics {
         metrics.time(requestClass.toString(), millis);
     }
 
-    void outcome(Answer answer) {
-        String outcome = switch (answer) {
-            case Answer.Settled _ -> "settled";
-            case Answer.Refused _, Answer.Invalid _ -> "refused";
-            case Answer.Expired _ -> "expired";
-            case Answer.Unknown _ -> "unknown";
+    /** The word is an answer's or a key's, such as {@code refused:conflict}. */
+    void outcome(String word) {
+        String outcome = switch (word) {
+            case "settled", "expired", "unknown" -> word;
+            case "cancelled" -> "expired";
+            default -> "refused";
         };
         metrics.count(outcome, 1);
     }

@@ -44,7 +44,7 @@ final class EvidenceSearch {
             Committee committee, OperatorClient operator, NodeStatusPoller statusPoller, ProvenFaults provenFaults) {
         this.operator = operator;
         this.provenFaults = provenFaults;
-        roundRobin = new RoundRobin(committee.nodes(), statusPoller);
+        roundRobin = new RoundRobin(committee.nodes(), statusPoller::seemsToWork);
     }
 
     void askNext() throws InterruptedException {

@@ -52,7 +52,7 @@ public final class NetworkMonitor {
         operator = OperatorClient.connect(runtime, genesis, clientKey);
         statusPoller = new NodeStatusPoller(genesis, operator, chain);
         blocks = new BlockSource(
-                runtime, verifier, clientKey, new RoundRobin(genesis.ordering().nodes(), statusPoller));
+                runtime, verifier, clientKey, new RoundRobin(genesis.ordering().nodes(), statusPoller::seemsToWork));
         batches = new BatchSource(runtime, verifier, clientKey);
         var queries = new NodeQueries(operator, verifier);
         explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(blocks)), batches);

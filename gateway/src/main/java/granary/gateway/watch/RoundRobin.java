@@ -3,6 +3,7 @@ package granary.gateway.watch;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * Picks nodes in round-robin order, so that no Byzantine node is relied on for long, and skips those that seem
@@ -10,18 +11,18 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class RoundRobin {
     private final List<NodeId> nodes;
-    private final NodeStatusPoller statusPoller;
+    private final Predicate<NodeId> seemsToWork;
     private int place;
 
-    RoundRobin(List<NodeId> nodes, NodeStatusPoller statusPoller) {
+    RoundRobin(List<NodeId> nodes, Predicate<NodeId> seemsToWork) {
         this.nodes = nodes;
-        this.statusPoller = statusPoller;
+        this.seemsToWork = seemsToWork;
         place = ThreadLocalRandom.current().nextInt(nodes.size());
     }
 
     synchronized NodeId next() {
         for (int step = 1; step <= nodes.size(); step++) {
-            if (statusPoller.seemsToWork(nodes.get((place + step) % nodes.size()))) {
+            if (seemsToWork.test(nodes.get((place + step) % nodes.size()))) {
                 return advance(step);
             }
         }

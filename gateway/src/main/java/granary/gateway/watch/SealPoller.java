@@ -40,7 +40,7 @@ final class SealPoller {
         List<NodeId> executors = queries.verifier().genesis().execution().nodes();
         int half = executors.size() / 2;
         return Stream.of(executors.subList(0, half), executors.subList(half, executors.size()))
-                .map(some -> new SealPoller(queries, new RoundRobin(some, statusPoller), chain))
+                .map(some -> new SealPoller(queries, new RoundRobin(some, statusPoller::seemsToWork), chain))
                 .toList();
     }
 

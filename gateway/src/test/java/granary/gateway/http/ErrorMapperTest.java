@@ -2,9 +2,6 @@ package granary.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.gateway.access.Authenticator;
-import granary.gateway.access.Permission;
-import granary.gateway.access.TokenStore;
 import granary.runtime.disk.DiskFailedException;
 import io.javalin.Javalin;
 import java.io.IOException;
@@ -13,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,9 +21,9 @@ class ErrorMapperTest {
     @Test
     void noErrorSaysThatARequestDidNothingOnceItHasBegunToSend(@TempDir Path dir)
             throws IOException, InterruptedException {
-        var authenticator = new Authenticator(new byte[32], new TokenStore(dir, dir), Permission.NONE);
+        var authenticator = NoTokens.authenticator(dir);
         Javalin server = Javalin.create(javalin -> {
-            new ErrorMapper().addTo(javalin);
+            new ErrorMapper().addTo(javalin, () -> Duration.ofSeconds(1));
             javalin.routes.get("/{stage}/{problem}", context -> {
                 RequestLogContext notes = RequestLogContext.of(context, authenticator);
                 if (context.pathParam("stage").equals("sending")) {
@@ -52,7 +50,7 @@ class ErrorMapperTest {
     void aStoppingGatewayBlamesNeitherItselfNorItsJournal() throws IOException, InterruptedException {
         var errors = new ErrorMapper();
         Javalin server = Javalin.create(javalin -> {
-            errors.addTo(javalin);
+            errors.addTo(javalin, () -> Duration.ofSeconds(1));
             javalin.routes.get("/journal", _ -> {
                 throw new DiskFailedException("the journal has failed, or is closed", new IOException());
             });

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.ApiCaller;
-import granary.gateway.access.Authenticator;
 import granary.gateway.access.DiskReserve;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
-import granary.gateway.access.TokenStore;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -18,10 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 class RequestAdmissionTest {
     @Test
     void aSignatureThatTheDiskHasNoRoomForIsRefusedBeforeItIsLogged(@TempDir Path dir) {
-        var tokens = new TokenStore(dir.resolve("tokens"), dir.resolve("revoked"));
         try (var log = new AccessLog(dir, AccessLog.MAX_FILE_BYTES)) {
             var admission = new RequestAdmission(
-                    new Authenticator(new byte[32], tokens, Permission.NONE),
+                    NoTokens.authenticator(dir),
                     new OriginPolicy(Set.of(), Set.of()),
                     new ConnectionTable(1),
                     log,

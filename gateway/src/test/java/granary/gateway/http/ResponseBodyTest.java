@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.gateway.access.AccessLog;
-import granary.gateway.access.Authenticator;
 import granary.gateway.access.DiskReserve;
-import granary.gateway.access.Permission;
-import granary.gateway.access.TokenStore;
 import io.javalin.Javalin;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -33,13 +31,13 @@ class ResponseBodyTest {
     void start(@TempDir Path dir) {
         log = new AccessLog(dir, AccessLog.MAX_FILE_BYTES);
         var admission = new RequestAdmission(
-                new Authenticator(new byte[32], new TokenStore(dir, dir), Permission.NONE),
+                NoTokens.authenticator(dir),
                 new OriginPolicy(Set.of(), Set.of()),
                 new ConnectionTable(8),
                 log,
                 new DiskReserve(() -> Long.MAX_VALUE));
         server = Javalin.create(javalin -> {
-            new ErrorMapper().addTo(javalin);
+            new ErrorMapper().addTo(javalin, () -> Duration.ofSeconds(1));
             javalin.routes.get("/{kind}", admission.admit(RequestClass.PUBLIC, ResponseBodyTest::serve));
         });
         server.start("127.0.0.1", 0);

@@ -1,0 +1,127 @@
+package granary.gateway.api;
+
+import granary.client.answer.Answer;
+import granary.gateway.http.ApiCall;
+import granary.gateway.http.Json;
+import granary.gateway.http.MemoryCosts;
+import granary.gateway.http.Problem;
+import granary.gateway.keys.KeyJson;
+import granary.gateway.keys.KeyOutcome;
+import granary.gateway.keys.RequestState;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.TransactionKey;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Tells a caller what became of a key. Keys are shared by all tokens, so the transactions may be another caller's. */
+record KeyReport(GatewayServices services, ApiCall call) {
+    /** Answers a request with one transaction. */
+    void answerPayment(KeyOutcome outcome) throws InterruptedException, TimeoutException {
+        Map<TransactionKey, Receipts.Proven> proofs = show(List.of(outcome), true);
+        call.count(KeyJson.wordFor(outcome));
+        switch (outcome) {
+            case KeyOutcome.Unknown _ -> answerUnknown(withProof(outcome, proofs));
+            case KeyOutcome.Withheld withheld ->
+                throw (withheld.reason() == KeyOutcome.Reason.CANCELLED
+                                ? Problem.CANCELLED.because("the key was cancelled before it was used")
+                                : Problem.EXPIRED.because("nothing had run by the request's not_after"))
+                        .with("result", KeyJson.brief(withheld));
+            case KeyOutcome.Ran _, KeyOutcome.Expired _ -> {
+                Receipts.Proven proven = proofOf(outcome, proofs);
+                OutcomeJson.report(call, proven.answer(), proven.transaction(), services.genesis());
+            }
+        }
+    }
+
+    void answerBulk(List<KeyOutcome> outcomes, boolean withProofs) throws InterruptedException, TimeoutException {
+        Map<TransactionKey, Receipts.Proven> proofs = show(outcomes, withProofs);
+        outcomes.forEach(outcome -> call.count(KeyJson.wordFor(outcome)));
+        ObjectNode json = KeyJson.bulk(outcomes, each -> withProofs ? withProof(each, proofs) : brief(each, proofs));
+        if (outcomes.stream().anyMatch(KeyOutcome.Unknown.class::isInstance)) {
+            answerUnknown(json);
+        } else {
+            call.answer(json);
+        }
+    }
+
+    /** Describes a key that is used, and throws for any other. */
+    ObjectNode describe(RequestState state) throws InterruptedException, TimeoutException {
+        return switch (state) {
+            case RequestState.Unused(long height) -> {
+                services.reads().shown(height);
+                throw Problem.NOT_FOUND
+                        .because("the key was unused at height %d. A request that is on its way may still use it"
+                                .formatted(height))
+                        .with("height", Json.object().numberNode(height));
+            }
+            case RequestState.Traced(TransactionKey transaction) -> {
+                call.grant().requireAccount(transaction.origin());
+                throw TracedRequests.forgotten(transaction);
+            }
+            case RequestState.Bulk bulk -> {
+                bulk.opening().payers().forEach(call.grant()::requireAccount);
+                call.share().hold(MemoryCosts.ENTRY_BYTES * bulk.outcomes().size());
+                var _ = show(bulk.outcomes(), false);
+                yield KeyJson.ofBulk(bulk.outcomes());
+            }
+            case RequestState.Single(KeyOutcome outcome) -> {
+                Map<TransactionKey, Receipts.Proven> proofs = show(List.of(outcome), true);
+                yield outcome.key().isEmpty()
+                        ? KeyJson.brief(outcome)
+                        : OutcomeJson.withReceipt(
+                                proofOf(outcome, proofs).answer(),
+                                proofOf(outcome, proofs).transaction(),
+                                services.genesis());
+            }
+        };
+    }
+
+    /** Checks the token, raises the floor, and returns the proofs. Only its proof tells whether a conflict was ordered. */
+    private Map<TransactionKey, Receipts.Proven> show(List<KeyOutcome> outcomes, boolean withProofs)
+            throws InterruptedException, TimeoutException {
+        outcomes.forEach(outcome -> outcome.key().ifPresent(key -> call.grant().requireAccount(key.origin())));
+        services.reads()
+                .shown(outcomes.stream().mapToLong(KeyJson::heightOf).max().orElse(0));
+        return services.receipts()
+                .of(
+                        outcomes.stream()
+                                .filter(outcome -> withProofs
+                                        || (outcome instanceof KeyOutcome.Ran ran && ran.outcome() == Outcome.CONFLICT))
+                                .toList(),
+                        call::timeLeft);
+    }
+
+    private void answerUnknown(ObjectNode json) {
+        call.idempotencyKey()
+                .parsed()
+                .map(key -> URLEncoder.encode(key, StandardCharsets.UTF_8).replace("+", "%20"))
+                .ifPresent(key -> call.context().header("Location", "/v1/keys/" + key));
+        call.answerUnknown(json);
+    }
+
+    private static ObjectNode brief(KeyOutcome outcome, Map<TransactionKey, Receipts.Proven> proofs) {
+        return outcome.key()
+                .map(proofs::get)
+                .map(proven -> OutcomeJson.brief(proven.answer()))
+                .orElseGet(() -> KeyJson.brief(outcome));
+    }
+
+    private static ObjectNode withProof(KeyOutcome outcome, Map<TransactionKey, Receipts.Proven> proofs) {
+        if (outcome instanceof KeyOutcome.Unknown(var attempt) && attempt.isPresent()) {
+            return OutcomeJson.proven(new Answer.Unknown(attempt.get().key()), attempt);
+        }
+        return outcome.key()
+                .map(proofs::get)
+                .map(proven -> OutcomeJson.proven(proven.answer(), proven.transaction()))
+                .orElseGet(() -> KeyJson.brief(outcome));
+    }
+
+    private static Receipts.Proven proofOf(KeyOutcome outcome, Map<TransactionKey, Receipts.Proven> proofs) {
+        return Objects.requireNonNull(proofs.get(outcome.key().orElseThrow()));
+    }
+}

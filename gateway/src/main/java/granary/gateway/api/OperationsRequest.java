@@ -1,0 +1,152 @@
+package granary.gateway.api;
+
+import granary.client.trade.Draft;
+import granary.client.trade.OperationJson;
+import granary.client.trade.ProofBundle;
+import granary.gateway.access.SpendingTotal;
+import granary.gateway.http.ApiCall;
+import granary.gateway.http.RequestFields;
+import granary.gateway.keys.KeyChain;
+import granary.gateway.keys.KeyOutcome;
+import granary.protocol.crypto.Signer;
+import granary.protocol.keys.Claim;
+import granary.protocol.register.Asset;
+import granary.protocol.register.RecordKey;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Operations that run together or not at all, as one transaction. */
+final class OperationsRequest implements PaymentRequest {
+    private final SigningMeans means;
+    private final ApiCall call;
+    private final JsonNode json;
+    private final TransactionLabels labels;
+    private final AccountNumbers.Reservation numbers;
+
+    OperationsRequest(SigningMeans means, ApiCall call, RequestFields fields, AccountNumbers.Reservation numbers) {
+        this.means = means;
+        this.call = call;
+        this.numbers = numbers;
+        labels = TransactionLabels.of(fields, means.genesis());
+        json = fields.list("operations");
+    }
+
+    @Override
+    public int size() {
+        return 1;
+    }
+
+    @Override
+    public Set<Long> payers() {
+        return Set.of();
+    }
+
+    @Override
+    public boolean hasChosenId(int place) {
+        return labels.id().isPresent();
+    }
+
+    @Override
+    public SortedMap<Integer, Transaction> sign(
+            SortedMap<Integer, Stamp> stamps, Optional<BiConsumer<Integer, KeyOutcome.Reason>> withhold) {
+        Stamp stamp = stamps.firstEntry().getValue();
+        ProofBundle proofBundle = means.services().proofBundle(call);
+        List<Operation> operations = OperationJson.read(numbers.fillIn(json, proofBundle), proofBundle);
+        Draft draft = Draft.of(
+                labels.id().orElse(stamp.id()),
+                operations,
+                labels.reference(),
+                labels.memo(),
+                proofBundle,
+                means.wallet(),
+                List.of());
+        new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
+        List<Signer> signers = draft.signersIn(means.wallet());
+        if (signers.size() < draft.body().signers().size()) {
+            // This throws, and names those who have not signed.
+            var _ = draft.signedBy(signers).transaction();
+        }
+        Claim claim = mayTakeOtherNumbers(operations, proofBundle)
+                ? KeyChain.passingOnIfNumberIsTaken(stamp.claim())
+                : stamp.claim();
+        return new TreeMap<>(Map.of(
+                0,
+                Transaction.signTogether(means.genesis(), List.of(draft.body().withClaim(claim)), signers)
+                        .getFirst()));
+    }
+
+    /** A hold's poster or releaser is not in the request, and neither is an asset's issuer. */
+    @Override
+    public boolean mayHaveOrigin(long origin) {
+        return Origins.member(origin, means.genesis()).isPresent()
+                || json.findValue("hold") != null
+                || json.findValuesAsString("type").contains("issue")
+                || json.findValuesAsString("type").contains("redeem")
+                || numbersNamed().anyMatch(number -> number == origin);
+    }
+
+    @Override
+    public boolean isDoneBy(List<TransactionBody> bodies) {
+        TransactionBody body = bodies.getFirst();
+        if (bodies.size() != 1 || !labels.areThoseOf(body) || body.operations().size() != json.size()) {
+            return false;
+        }
+        JsonNode filled = json.deepCopy();
+        for (int step = 0; step < json.size(); step++) {
+            if (body.operations().get(step) instanceof Operation.OpenAccount opening
+                    && filled.get(step).path("member").asInt(-1)
+                            == means.genesis().memberOf(opening.account())) {
+                ((ObjectNode) filled.get(step))
+                        .put("account", opening.account())
+                        .remove("member");
+            }
+        }
+        return OperationJson.read(filled, means.services().proofBundle(call)).equals(body.operations());
+    }
+
+    /**
+     * Whether a refusal as {@code already-exists} can only mean that another gateway has taken a chosen number. An
+     * operation that names that number must not be tried with another, or it would pay the other's account.
+     */
+    private boolean mayTakeOtherNumbers(List<Operation> operations, ProofBundle proofBundle) {
+        Set<Long> chosen = numbers.chosen();
+        return !chosen.isEmpty()
+                && labels.id().isEmpty()
+                && numbersNamed().noneMatch(chosen::contains)
+                && operations.stream().noneMatch(operation -> switch (operation) {
+                    case Operation.OpenAccount opening ->
+                        !chosen.contains(opening.account())
+                                && proofBundle
+                                        .proofOf(opening.account())
+                                        .account()
+                                        .isPresent();
+                    case Operation.DefineAsset definition ->
+                        proofBundle
+                                .proofOf(new RecordKey.OfAsset(definition.asset()))
+                                .record(Asset.class)
+                                .isPresent();
+                    default -> false;
+                });
+    }
+
+    private LongStream numbersNamed() {
+        return json.valueStream()
+                .flatMap(JsonNode::propertyStream)
+                .filter(field -> !field.getKey().matches("member|threshold|scale|crop_year"))
+                .map(Map.Entry::getValue)
+                .filter(value -> value.isIntegralNumber() && value.canConvertToLong())
+                .mapToLong(JsonNode::longValue);
+    }
+}

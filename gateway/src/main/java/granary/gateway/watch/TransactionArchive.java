@@ -1,0 +1,73 @@
+package granary.gateway.watch;
+
+import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches transactions that have run from the storage layer. It connects on first use, and is thread-safe. */
+public final class TransactionArchive {
+    private final ClientRuntime runtime;
+    private final Verifier verifier;
+    private final Signer clientKey;
+    private final BatchSource batches;
+    private @Nullable BlockSource blocks;
+
+    public TransactionArchive(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
+        this.runtime = runtime;
+        this.verifier = verifier;
+        this.clientKey = clientKey;
+        batches = new BatchSource(runtime, verifier, clientKey);
+    }
+
+    /**
+     * Returns these transactions, which have results at that height.
+     *
+     * @param others is given every transaction of the batches that had to be rebuilt
+     */
+    public Map<TransactionKey, Transaction> fetch(
+            long height, Set<TransactionKey> wanted, Supplier<Duration> timeLeft, Consumer<Transaction> others)
+            throws InterruptedException, TimeoutException {
+        Block block = new SegmentSearch(verifier, new PacedRequests(blocks()))
+                .from(height, timeLeft.get())
+                .orElseThrow(() -> new TimeoutException("no orderer supplied block " + height))
+                .blocks()
+                .getFirst();
+        var found = new HashMap<TransactionKey, Transaction>();
+        for (CertifiedBatch batch : block.certificate().certified()) {
+            for (Transaction transaction : batches.transactions(batch, timeLeft.get())
+                    .orElseThrow(() -> new TimeoutException("too few storage nodes supplied a piece of a batch"))) {
+                others.accept(transaction);
+                if (wanted.contains(transaction.key())) {
+                    found.putIfAbsent(transaction.key(), transaction);
+                }
+            }
+            if (found.size() == wanted.size()) {
+                return found;
+            }
+        }
+        throw new IllegalStateException("a sealed result is in none of the batches of block " + height);
+    }
+
+    private synchronized BlockSource blocks() {
+        if (blocks == null) {
+            blocks = new BlockSource(
+                    runtime,
+                    verifier,
+                    clientKey,
+                    new RoundRobin(verifier.genesis().ordering().nodes(), _ -> true));
+        }
+        return blocks;
+    }
+}
