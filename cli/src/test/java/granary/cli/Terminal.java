@@ -3,7 +3,6 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
-import granary.client.journal.NeverPaidFile;
 import granary.localnet.LocalNetwork;
 import granary.runtime.KeyFile;
 import java.io.IOException;
@@ -14,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -58,7 +56,6 @@ record Terminal(Path dir) {
         Files.copy(network.genesisFile(), dir.resolve("genesis.json"));
         KeyFile.create(dir.resolve("member.key"), network.keys().clientSeed(member));
         KeyFile.create(dir.resolve("accounts.key"), KeyFile.newSecret());
-        assertThat(new NeverPaidFile(dir).declare(Instant.now())).isTrue();
         return new Terminal(dir);
     }
 

@@ -1,6 +1,5 @@
 package granary.localnet;
 
-import granary.client.journal.NeverPaidFile;
 import granary.execution.index.IndexMode;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
@@ -69,7 +68,6 @@ final class LocalNetworkCreator {
         GenesisFile.write(members.sign(genesis), networkFolder.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));
 
-        var _ = new NeverPaidFile(networkFolder.dir()).declare(created);
         try (Stream<Path> made = Files.list(networkFolder.dir())) {
             // Syncing the lock file would close it, and so release it.
             for (Path path : made.filter(path -> !path.endsWith("lock")).toList()) {

@@ -1,6 +1,5 @@
 package granary.member.ceremony;
 
-import granary.client.journal.NeverPaidFile;
 import granary.client.sign.Wallet;
 import granary.custody.KeyFiles;
 import granary.custody.KeyFiles.NewKey;
@@ -18,7 +17,6 @@ import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -107,8 +105,6 @@ public final class MemberFolder {
         var folder = new MemberFolder(dir);
         folder.createKeys(memberKey, accountsKey, nodeSeeds);
         MemberDescriptionFile.write(description, signers, folder.descriptionFile());
-        // Only new keys cannot have paid. A folder that joins may be a copy from before it first did.
-        var _ = new NeverPaidFile(dir).declare(Instant.now());
         return folder;
     }
 
