@@ -1064,3 +1064,8 @@ The journal and its detectors are gone, and so are `KeyMarkTest`, `GatewayTest`'
 `ReplicasIT` and `ReplicasUnderFaultsIT` demand the first answer from restored, cloned and emptied folders. `RevocationTest` replaces `GatewayAccessTest`'s tests of marks and of the machine's memory.
 `GatewayIT.aBulkThatRanWhileTheGatewayWasDeadIsNotPaidAgain` became two tests, of a transfer that runs and of a bulk that is opened meanwhile, since no transfer of a bulk is sent before its opening is saved.
 `GatewayIT` no longer reads a floor from the disk, so `StaleExecutorsIT` alone shows that the floor binds after a kill. No second reader has checked these yet.
+
+## The payment journal's own tests
+
+`JournalTest`, `JournalRecoveryTest` (with the marks of B85 and B86), `JournalPlaceTest`, `MachineMemoryTest`, `PageThrottleTest` and `ReplacedWorkingFolderTest` went with the code that they tested.
+Their promise, that no copy of a payer's disk pays twice, is now in `PaymentKeysTest` and in the tests of replicas and runs on real processes.

@@ -20,8 +20,10 @@ export { type StatementFile, verifyStatementFile, writeStatementFile } from './f
 export type { Answer } from './gateway/answer.ts';
 export { type CallOptions, type ClientOptions, GranaryClient } from './gateway/client.ts';
 export type { FloorStore } from './gateway/floor.ts';
+export type { KeyedAnswer, TransferOrder } from './gateway/keyed-transfer.ts';
 export type { Period } from './gateway/statement-reply.ts';
 export { type AssetId, formatAmount, type Goods, parseAmount } from './ledger/asset.ts';
+export type { Claim } from './ledger/claim.ts';
 export type { Entry } from './ledger/entry.ts';
 export { Genesis } from './ledger/genesis.ts';
 export { newTransactionId, type TransactionId, type TransactionKey, windowOf } from './ledger/id.ts';

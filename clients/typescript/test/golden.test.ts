@@ -13,6 +13,7 @@ import {
   verifyStatement,
 } from '../src/index.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
+import { RegisterRecord } from '../src/ledger/records.ts';
 import { Body, keyOf } from '../src/ledger/transaction.ts';
 import { FeedProof } from '../src/proof/feed.ts';
 import { checkReceipt, Receipt } from '../src/proof/receipt.ts';
@@ -52,6 +53,25 @@ test('so is one that shares its signature', async () => {
 
   assert.deepEqual(shared[1]?.bytes, vector('transaction-shared'));
   Transaction.parse(vector('transaction-shared')).verify(GENESIS);
+});
+
+test('claims, notes and key logs read and write as published', () => {
+  const claimed = Transaction.parse(vector('transaction-with-claim'));
+  const note = Transaction.parse(vector('transaction-note'));
+  claimed.verify(GENESIS);
+  note.verify(GENESIS);
+
+  assert.deepEqual(encode(Body, claimed.body), vector('body-with-claim'));
+  assert.deepEqual([claimed.body.operations.length, claimed.body.claim?.keys.length], [1, 2]);
+  assert.deepEqual(note.body.operations, []);
+  assert.deepEqual(encode(RegisterRecord, decode(RegisterRecord, vector('key-log-head'))), vector('key-log-head'));
+});
+
+test("an account's signature does not pass for a claim's", () => {
+  const { body, authorisations } = Transaction.parse(vector('transaction-note'));
+  const twice = authorisations.slice(0, 1).flatMap((first) => [first, first]);
+
+  assert.throws(() => Transaction.of(body, twice).verify(GENESIS), ProofError);
 });
 
 test('what is signed is what is published', () => {

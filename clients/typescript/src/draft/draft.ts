@@ -23,6 +23,8 @@ export class Draft {
     private readonly signatures: ReadonlyMap<Hex, Hex>,
   ) {
     holds(body.networkTag === proofBundle.genesis.networkTag, 'wrong-network');
+    // A summary shows only operations, and a signer must see all that it signs.
+    wellFormed(body.claim === undefined, 'it has a claim on payment keys, which no draft may have');
     const { bodyHash } = keyOf(body);
     for (const [key, signature] of signatures) {
       wellFormed(body.signers.includes(key), `this draft needs no signature from the key ${key}`);

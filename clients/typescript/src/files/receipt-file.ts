@@ -68,6 +68,10 @@ function cautionOn(outcome: Outcome, origin: bigint): { caution?: string } {
       return {};
     case 'conflict':
       return notOfTheId('Another body had used the id');
+    case 'key-taken':
+      return notOfTheId('Another transaction had used its payment key');
+    case 'not-claimant':
+      return notOfTheId('Its claim was not signed by its member, so anybody could have made it');
     case 'wrong-key':
     case 'unknown-origin':
       return notOfTheId('This body was not signed for its origin, so anybody could have made it');

@@ -1,9 +1,10 @@
 import { fromHex, toBase64 } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
-import { encode } from '../codec/layout.ts';
-import { holds, NoAnswerError, ProofError } from '../errors.ts';
+import { printJson } from '../codec/json.ts';
+import { encode, i64 } from '../codec/layout.ts';
+import { holds, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
 import { checkPayment, type PaymentFile } from '../files/payment-file.ts';
-import type { AssetId } from '../ledger/asset.ts';
+import { type AssetId, formatAmount } from '../ledger/asset.ts';
 import type { Entry } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey } from '../ledger/id.ts';
@@ -15,12 +16,14 @@ import { type Reading, verifyFeedPage, verifyRecord } from '../proof/offline.ts'
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
-import { Link, pause, proofIn, type Reply } from './link.ts';
+import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
+import { Link, pause, proofIn, type Question, type Reply } from './link.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
+const MAX_SCALES_KEPT = 100_000;
 const QUIET_FEED_PAUSE_MILLIS = 100;
 /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
 const MAX_SEAL_AGE_MILLIS = 30_000;
@@ -56,6 +59,7 @@ export class GranaryClient {
   readonly #link: Link;
   readonly #floor: Floor;
   readonly #now: () => number;
+  readonly #scales = new Map<bigint, number>();
 
   constructor(options: ClientOptions) {
     const send = options.fetch ?? fetch;
@@ -92,6 +96,35 @@ export class GranaryClient {
   async outcome(key: TransactionKey, options?: CallOptions): Promise<Answer> {
     encode(TransactionKey, key);
     return this.#answer(key, { path: `/v1/transactions/${key.origin}/${key.id}/${key.bodyHash}` }, options);
+  }
+
+  /**
+   * Has the gateway sign and pay a transfer, once for this key, through whichever of its member's gateways it is sent.
+   * The receipt proves the payment. That the gateway makes no other rests on the gateway, which has the payer's key.
+   */
+  async transfer(key: string, order: TransferOrder, options?: CallOptions): Promise<KeyedAnswer> {
+    wellFormed(/^[ -~]{1,255}$/.test(key), 'a payment key has 1 to 255 ASCII characters');
+    for (const number of [order.from, order.to, order.amount]) encode(i64, number);
+    return this.#keyed(options, async (signal) => {
+      const amount = formatAmount(order.amount, await this.#scaleOf(order.from, { ...options, signal }));
+      const { from, to, reference } = order;
+      return {
+        about: `payment key ${key}`,
+        path: '/v1/transfers',
+        headers: { 'Idempotency-Key': JSON.stringify(key) },
+        body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, order),
+      };
+    });
+  }
+
+  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
+    return this.#keyed(options, async () => ({
+      about: `payment key ${key}`,
+      path: `/v1/keys/${encodeURIComponent(key)}`,
+      believe: (reply) => keyedAnswerIn(this.genesis, reply),
+    }));
   }
 
   /** The value is undefined if it is proven that there is no such account. */
@@ -181,6 +214,31 @@ export class GranaryClient {
     // A later entry can prove the transaction's entries beside an account that was read before them.
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
+  }
+
+  async #keyed(
+    options: CallOptions | undefined,
+    question: (deadline: AbortSignal) => Promise<Question<KeyedAnswer>>,
+  ): Promise<KeyedAnswer> {
+    try {
+      const answer = await within(options, async (deadline) => this.#link.ask(await question(deadline), deadline));
+      if ('height' in answer) await this.#floor.raise(answer.height);
+      return answer;
+    } catch (cause) {
+      return { status: 'unknown', cause: cause instanceof Error ? cause : new Error(String(cause)) };
+    }
+  }
+
+  /** An account never changes its asset, nor an asset its scale. */
+  async #scaleOf(number: bigint, options: CallOptions): Promise<number> {
+    const known = this.#scales.get(number);
+    if (known !== undefined) return known;
+    const { value: account } = await this.account(number, options);
+    const asset = account && (await this.asset(account.asset, options)).value;
+    wellFormed(asset !== undefined, `there is no account ${number}`);
+    if (this.#scales.size >= MAX_SCALES_KEPT) this.#scales.clear();
+    this.#scales.set(number, asset.goods.scale);
+    return asset.goods.scale;
   }
 
   async #record<K extends RecordKey>(key: K, about: string, path: string, options?: CallOptions) {

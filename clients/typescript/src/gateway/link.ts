@@ -16,6 +16,7 @@ export interface Question<T> {
   readonly path: string;
   /** Makes it a POST. */
   readonly body?: string;
+  readonly headers?: Readonly<Record<string, string>>;
   /** For a reply that may be longer than is usual. */
   readonly maxBytes?: number;
   /**
@@ -67,8 +68,8 @@ export class Link {
     );
   }
 
-  async #exchange({ path, body, maxBytes = MAX_REPLY_BYTES }: Question<unknown>, signal: AbortSignal) {
-    const headers = this.#authorization;
+  async #exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }: Question<unknown>, signal: AbortSignal) {
+    const headers = { ...own, ...this.#authorization };
     const request =
       body === undefined
         ? { headers }

@@ -33,7 +33,15 @@ const EPOCH = 0;
 const OWN_LANE = -1;
 const MAX_RECORDS = 1_000_000_000;
 const DAY_MILLIS = 86_400_000;
-const STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7, displacement: 9 } as const;
+const STATEMENT_KINDS = {
+  transactions: 1,
+  vote: 4,
+  attestation: 5,
+  absence: 6,
+  genesis: 7,
+  displacement: 9,
+  claims: 11,
+} as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
 

@@ -33,7 +33,7 @@ export const HoldId = checked(
  * One step of a transaction; docs/ledger.md says who must sign each. Amounts are in minor units. Any numbers are well
  * formed here: the ledger refuses a bad amount or account, with a receipt.
  */
-export const Operation = union('operation', 1, {
+export const OPERATIONS = {
   transfer: struct({ from: i64, to: i64, amount: i64 }),
   'define-asset': struct({ asset: AssetId, goods: Goods, issuer: i64 }),
   issue: struct({ asset: AssetId, to: i64, amount: i64 }),
@@ -45,7 +45,8 @@ export const Operation = union('operation', 1, {
   'place-hold': struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
   'post-hold': struct({ hold: HoldId, amount: i64 }),
   'release-hold': struct({ hold: HoldId }),
-});
+};
+export const Operation = union('operation', 1, OPERATIONS);
 export type Operation = ValueOf<typeof Operation>;
 
 /** The hold that a transaction places with its operation number `step`, counted from 0. */

@@ -1,4 +1,6 @@
-/** What the register holds: accounts, assets, holds, and each member's book and catalogue. */
+/** What the register holds: accounts, assets, holds, and each member's book, catalogue and key logs. */
+
+import type { Hex } from '../codec/bytes.ts';
 import {
   converted,
   count,
@@ -17,6 +19,7 @@ import {
 } from '../codec/layout.ts';
 import { wellFormed } from '../errors.ts';
 import { AssetId, Goods } from './asset.ts';
+import { KeyLog } from './claim.ts';
 import type { Genesis } from './genesis.ts';
 import { AccountStatus, HoldId, Keyring, Operation } from './operation.ts';
 
@@ -31,12 +34,26 @@ const HoldTerms: Layout<PlaceHold> = converted(
   (terms) => terms,
 );
 
+/** The size of a Merkle tree, and a root for each bit that is set in it. */
+const Frontier: Layout<{ readonly size: number; readonly peaks: readonly Hex[] }> = {
+  read(input) {
+    const size = count.read(input);
+    wellFormed(size >= 0, 'a log has a negative size');
+    return { size, peaks: [...size.toString(2).replaceAll('0', '')].map(() => hash.read(input)) };
+  },
+  write({ size, peaks }, output) {
+    count.write(size, output);
+    for (const peak of peaks) hash.write(peak, output);
+  },
+};
+
 export const RecordKey = union('kind of record', 1, {
   account: struct({ number: i64 }),
   asset: struct({ id: AssetId }),
   hold: struct({ id: HoldId }),
   book: struct({ member: u16 }),
   catalogue: struct({ member: u16 }),
+  'key-log': struct({ member: u16, log: KeyLog }),
 });
 export type RecordKey = ValueOf<typeof RecordKey>;
 
@@ -64,6 +81,7 @@ export const RegisterRecord = union('kind of record', 1, {
   }),
   book: struct({ member: u16, entries: count, accounts: i32, holds: i32, highestAccount: i64 }),
   catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
+  'key-log': struct({ member: u16, log: KeyLog, frontier: Frontier }),
 });
 export type RegisterRecord = ValueOf<typeof RegisterRecord>;
 

@@ -3,6 +3,7 @@ import { toHex, toUtf8 } from '../codec/bytes.ts';
 import {
   bytes,
   checked,
+  converted,
   decode,
   encode,
   fixed,
@@ -15,22 +16,24 @@ import {
   struct,
   u8,
   u16,
+  union,
   type ValueOf,
 } from '../codec/layout.ts';
 import { type Signer, verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { MerkleTree, Path, rootFrom } from '../crypto/merkle.ts';
 import { holds, wellFormed } from '../errors.ts';
+import { Claim } from './claim.ts';
 import type { Genesis } from './genesis.ts';
 import { newTransactionId, TransactionId, type TransactionKey } from './id.ts';
-import { Operation } from './operation.ts';
+import { OPERATIONS, type Operation, originOfMember } from './operation.ts';
 import { Reference } from './reference.ts';
 
 const MAX_BYTES = 8192;
 const MAX_BODIES = 128;
 
-/** What a transaction says. Its hash names the transaction, however it comes to be signed. */
-export const Body = struct({
+/** In its bytes, a body's claim is one more operation at the end. */
+const BodyBytes = struct({
   networkTag: fixed(4),
   id: TransactionId,
   origin: i64,
@@ -39,15 +42,35 @@ export const Body = struct({
     (keys) => keys.length >= 1 && keys.length <= 16 && new Set(keys).size === keys.length,
     'a transaction has 1 to 16 signers, all different',
   ),
-  operations: checked(
-    list(u8, Operation),
-    (operations) => operations.length >= 1 && operations.length <= 32,
-    'a transaction has 1 to 32 operations',
-  ),
+  steps: list(u8, union('operation', 1, { ...OPERATIONS, claim: Claim })),
   reference: Reference,
   memo: bytes(u16),
 });
-export type Body = ValueOf<typeof Body>;
+
+/** What a transaction says. Its hash names the transaction, however it comes to be signed. */
+export type Body = Omit<ValueOf<typeof BodyBytes>, 'steps'> & {
+  readonly operations: readonly Operation[];
+  readonly claim?: Claim;
+};
+export const Body = checked(
+  converted(
+    BodyBytes,
+    ({ steps, ...rest }): Body => {
+      const operations = steps.filter((step) => step.type !== 'claim');
+      const last = steps.at(-1);
+      wellFormed(operations.length === steps.length - (last?.type === 'claim' ? 1 : 0), 'a claim must come last');
+      return { ...rest, operations, ...(last?.type === 'claim' && { claim: last }) };
+    },
+    (body) => ({
+      ...body,
+      steps: [...body.operations, ...(body.claim ? [{ ...body.claim, type: 'claim' as const }] : [])],
+    }),
+  ),
+  ({ operations, claim, origin }) =>
+    operations.length <= 32 &&
+    (operations.length >= 1 || (claim !== undefined && origin === originOfMember(claim.member))),
+  'a transaction has 1 to 32 operations',
+);
 
 /** A signature on the root of a tree of bodies, and one body's way to that root. Signed alone, the path is empty. */
 export const Authorisation = checked(
@@ -60,7 +83,8 @@ export type Authorisation = ValueOf<typeof Authorisation>;
 const Signed: Layout<{ body: Body; authorisations: readonly Authorisation[] }> = {
   read(input) {
     const body = Body.read(input);
-    return { body, authorisations: body.signers.map(() => Authorisation.read(input)) };
+    const length = body.signers.length + (body.claim ? 1 : 0);
+    return { body, authorisations: Array.from({ length }, () => Authorisation.read(input)) };
   },
   write({ body, authorisations }, output) {
     Body.write(body, output);
@@ -92,7 +116,7 @@ export function keyOf(body: Body): TransactionKey {
   return { origin: body.origin, id: body.id, bodyHash: hashOf('leaf', Body, body) };
 }
 
-/** A body and one authorisation for each of its signers. Well formed, but only `verify` says that it is truly signed. */
+/** A body, an authorisation for each signer, and a last one for any claim. Only `verify` says that it is truly signed. */
 export class Transaction {
   readonly body: Body;
   readonly authorisations: readonly Authorisation[];
@@ -125,15 +149,22 @@ export class Transaction {
     this.body.signers.forEach((signer, at) => {
       holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), 'bad-signature');
     });
+    const { claim } = this.body;
+    const last = this.authorisations.at(-1);
+    holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, 'claims'), 'bad-signature');
   }
 }
 
-export function authorises(genesis: Genesis, signer: Hex, given: Authorisation | undefined, bodyHash: Hex): boolean {
+export function authorises(
+  genesis: Genesis,
+  signer: Hex,
+  given: Authorisation | undefined,
+  bodyHash: Hex,
+  kind: 'transactions' | 'claims' = 'transactions',
+): boolean {
   if (given === undefined) return false;
   const root = rootFrom(given.path, bodyHash, given.index, given.bodies);
-  return (
-    root !== undefined && verifySignature(signer, genesis.bytesToSign('transactions', hash, root), given.signature)
-  );
+  return root !== undefined && verifySignature(signer, genesis.bytesToSign(kind, hash, root), given.signature);
 }
 
 /** Signs once, and returns an authorisation for each of 1 to 128 bodies, in order. */

@@ -30,10 +30,18 @@ export const Outcome = oneOf('outcome', 0, [
   'hold-spent',
   'hold-expired',
   'register-full',
+  'not-claimant',
+  'key-taken',
 ]);
 export type Outcome = ValueOf<typeof Outcome>;
 
-const LEAVE_THE_ID_UNUSED: readonly Outcome[] = ['conflict', 'wrong-key', 'unknown-origin'];
+const LEAVE_THE_ID_UNUSED: readonly Outcome[] = [
+  'conflict',
+  'wrong-key',
+  'unknown-origin',
+  'not-claimant',
+  'key-taken',
+];
 
 export const Result = struct({ key: TransactionKey, outcome: Outcome });
 export const ProvenResult = struct({ result: Result, position: i32, path: Path });

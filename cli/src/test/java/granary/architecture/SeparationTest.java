@@ -51,7 +51,7 @@ class SeparationTest {
                 .that()
                 .resideInAPackage("granary.client..")
                 .and()
-                .resideOutsideOfPackages("granary.client.journal", "granary.client.keys", "granary.client.upgrade")
+                .resideOutsideOfPackages("granary.client.keys", "granary.client.upgrade")
                 .should()
                 .transitivelyDependOnClassesThat()
                 .resideInAnyPackage(

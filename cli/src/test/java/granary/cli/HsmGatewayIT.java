@@ -51,7 +51,6 @@ class HsmGatewayIT extends GatewayFixture {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Files.copy(network.genesisFile(), folder.resolve("genesis.json"));
         importMemberKey(dir.resolve("member.pem"));
-        granary(folder, "ceremony", "never-paid");
         granary(folder, "ceremony", "key", folder.resolve("accounts.key").toString(), "--hsm", hsm.uri());
 
         long treasury = issue("USD@2", 0, 2, "1000000");

@@ -2,6 +2,7 @@ package granary.client.keys;
 
 import granary.client.answer.Answer;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Transaction;
 import java.util.Optional;
 
@@ -14,6 +15,11 @@ public sealed interface KeyAnswer {
      *     gets the receipt of {@link KeyUse#transaction}
      */
     record Used(KeyUse use, Optional<Own> own) implements KeyAnswer {
+        /** Whether the key ran its operations. A note, such as a cancellation, settles too, but pays nothing. */
+        public boolean paid() {
+            return !use.note() && use.outcome() == Outcome.SETTLED;
+        }
+
         public Optional<Note> note() {
             return Note.in(use);
         }

@@ -15,7 +15,7 @@
  *   <li>The cache is the only state. It may lack its latest records, but none from before its cursor.
  * </ul>
  *
- * <p>Start from {@link granary.client.keys.PaymentKeys}. {@link granary.client.keys.PaymentSecret} turns names into keys.
+ * <p>An application needs only {@link granary.client.keys.KeyedPayer}. The gateway and the commands build on {@link granary.client.keys.PaymentKeys}, and {@link granary.client.keys.PaymentSecret} turns names into keys.
  */
 @NullMarked
 package granary.client.keys;

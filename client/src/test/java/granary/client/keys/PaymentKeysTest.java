@@ -222,6 +222,27 @@ class PaymentKeysTest {
         }
     }
 
+    @Test
+    void anApplicationPaysOnceForAKeyAndCanCancelAnother() {
+        var transfer = new Operation.Transfer(0, 1, 500);
+        Duration timeout = Duration.ofMinutes(2);
+        try (var one = new KeyedPayer(folder, ledger, GENESIS, 0, MEMBER);
+                var other = new KeyedPayer(folder, ledger, GENESIS, 0, MEMBER)) {
+            assertThat(other.find("a", timeout)).isEmpty();
+            var paid = (KeyAnswer.Used) one.transfer("a", transfer, "wheat", FARMER, timeout);
+            other.cancel("b", timeout);
+
+            assertThat(paid.paid()).isTrue();
+            assertThat(other.find("a", timeout)).contains(paid.use());
+            assertThat(((KeyAnswer.Used) other.transfer("a", transfer, "wheat", FARMER, timeout)).use())
+                    .isEqualTo(paid.use());
+            assertThatThrownBy(() -> other.transfer("a", transfer, "barley", FARMER, timeout))
+                    .isInstanceOf(KeyedPayer.KeyReusedException.class);
+            assertThat(((KeyAnswer.Used) one.transfer("b", transfer, "wheat", FARMER, timeout)).paid())
+                    .isFalse();
+        }
+    }
+
     private PaymentKeys open(String cache) {
         return PaymentKeys.open(folder.resolve(cache), ledger, CLAIMANT);
     }

@@ -2911,6 +2911,22 @@ function neighbourOf(index) {
   return index % 2 === 0 ? index + 1 : index - 1;
 }
 
+// src/ledger/claim.ts
+var KeyLog = oneOf("key log", 0, ["requests", "files", "runs", "tokens"]);
+var Claim = struct({
+  member: u16,
+  log: KeyLog,
+  memberKey: publicKey,
+  sinceMillis: i64,
+  keys: checked(
+    list(u8, fixed(16)),
+    (keys) => keys.length >= 1 && keys.length <= 8 && new Set(keys).size === keys.length,
+    "a claim has 1 to 8 keys, all different"
+  ),
+  fingerprint: fixed(16),
+  detail: checked(bytes(u8), (detail) => detail.length <= 96, "a claim's detail has at most 96 bytes")
+});
+
 // src/ledger/id.ts
 var UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
 var TransactionId = checked(
@@ -2996,7 +3012,7 @@ var HoldId = checked(
   (hold) => /^(0|[1-9]\d{0,18})\.[^.]+\.([12]?\d|3[01])$/.test(hold),
   "a hold is written ORIGIN.UUID.STEP"
 );
-var Operation = union("operation", 1, {
+var OPERATIONS = {
   transfer: struct({ from: i64, to: i64, amount: i64 }),
   "define-asset": struct({ asset: AssetId, goods: Goods, issuer: i64 }),
   issue: struct({ asset: AssetId, to: i64, amount: i64 }),
@@ -3008,7 +3024,8 @@ var Operation = union("operation", 1, {
   "place-hold": struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
   "post-hold": struct({ hold: HoldId, amount: i64 }),
   "release-hold": struct({ hold: HoldId })
-});
+};
+var Operation = union("operation", 1, OPERATIONS);
 function holdId(placing, step) {
   return `${placing.origin}.${placing.id}.${step}`;
 }
@@ -3027,7 +3044,7 @@ var Reference = checked(
 // src/ledger/transaction.ts
 var MAX_BYTES2 = 8192;
 var MAX_BODIES = 128;
-var Body = struct({
+var BodyBytes = struct({
   networkTag: fixed(4),
   id: TransactionId,
   origin: i64,
@@ -3036,14 +3053,27 @@ var Body = struct({
     (keys) => keys.length >= 1 && keys.length <= 16 && new Set(keys).size === keys.length,
     "a transaction has 1 to 16 signers, all different"
   ),
-  operations: checked(
-    list(u8, Operation),
-    (operations) => operations.length >= 1 && operations.length <= 32,
-    "a transaction has 1 to 32 operations"
-  ),
+  steps: list(u8, union("operation", 1, { ...OPERATIONS, claim: Claim })),
   reference: Reference,
   memo: bytes(u16)
 });
+var Body = checked(
+  converted(
+    BodyBytes,
+    ({ steps, ...rest2 }) => {
+      const operations = steps.filter((step) => step.type !== "claim");
+      const last = steps.at(-1);
+      wellFormed(operations.length === steps.length - (last?.type === "claim" ? 1 : 0), "a claim must come last");
+      return { ...rest2, operations, ...last?.type === "claim" && { claim: last } };
+    },
+    (body) => ({
+      ...body,
+      steps: [...body.operations, ...body.claim ? [{ ...body.claim, type: "claim" }] : []]
+    })
+  ),
+  ({ operations, claim, origin }) => operations.length <= 32 && (operations.length >= 1 || claim !== void 0 && origin === originOfMember(claim.member)),
+  "a transaction has 1 to 32 operations"
+);
 var Authorisation = checked(
   struct({ signature, index: u8, bodies: u8, path: Path }),
   ({ index, bodies }) => index < bodies && bodies <= MAX_BODIES,
@@ -3052,7 +3082,8 @@ var Authorisation = checked(
 var Signed = {
   read(input) {
     const body = Body.read(input);
-    return { body, authorisations: body.signers.map(() => Authorisation.read(input)) };
+    const length = body.signers.length + (body.claim ? 1 : 0);
+    return { body, authorisations: Array.from({ length }, () => Authorisation.read(input)) };
   },
   write({ body, authorisations }, output) {
     Body.write(body, output);
@@ -3094,12 +3125,15 @@ var Transaction = class _Transaction {
     this.body.signers.forEach((signer, at) => {
       holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), "bad-signature");
     });
+    const { claim } = this.body;
+    const last = this.authorisations.at(-1);
+    holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, "claims"), "bad-signature");
   }
 };
-function authorises(genesis, signer, given, bodyHash) {
+function authorises(genesis, signer, given, bodyHash, kind = "transactions") {
   if (given === void 0) return false;
   const root = rootFrom(given.path, bodyHash, given.index, given.bodies);
-  return root !== void 0 && verifySignature(signer, genesis.bytesToSign("transactions", hash, root), given.signature);
+  return root !== void 0 && verifySignature(signer, genesis.bytesToSign(kind, hash, root), given.signature);
 }
 async function authorise(genesis, bodies, signer) {
   wellFormed(bodies.length >= 1 && bodies.length <= MAX_BODIES, "one signature covers 1 to 128 transactions");
@@ -3142,12 +3176,24 @@ var HoldTerms = converted(
   },
   (terms) => terms
 );
+var Frontier = {
+  read(input) {
+    const size = count.read(input);
+    wellFormed(size >= 0, "a log has a negative size");
+    return { size, peaks: [...size.toString(2).replaceAll("0", "")].map(() => hash.read(input)) };
+  },
+  write({ size, peaks }, output) {
+    count.write(size, output);
+    for (const peak of peaks) hash.write(peak, output);
+  }
+};
 var RecordKey = union("kind of record", 1, {
   account: struct({ number: i64 }),
   asset: struct({ id: AssetId }),
   hold: struct({ id: HoldId }),
   book: struct({ member: u16 }),
-  catalogue: struct({ member: u16 })
+  catalogue: struct({ member: u16 }),
+  "key-log": struct({ member: u16, log: KeyLog })
 });
 var RegisterRecord = union("kind of record", 1, {
   account: struct({
@@ -3171,7 +3217,8 @@ var RegisterRecord = union("kind of record", 1, {
     endedMillis: count
   }),
   book: struct({ member: u16, entries: count, accounts: i32, holds: i32, highestAccount: i64 }),
-  catalogue: struct({ member: u16, assets: list(u16, AssetId) })
+  catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
+  "key-log": struct({ member: u16, log: KeyLog, frontier: Frontier })
 });
 function emptyBook(member) {
   return { type: "book", member, entries: 0, accounts: 0, holds: 0, highestAccount: -1n };
@@ -3444,6 +3491,7 @@ var Draft = class _Draft {
     this.proofBundle = proofBundle;
     this.signatures = signatures;
     holds(body.networkTag === proofBundle.genesis.networkTag, "wrong-network");
+    wellFormed(body.claim === void 0, "it has a claim on payment keys, which no draft may have");
     const { bodyHash } = keyOf(body);
     for (const [key, signature2] of signatures) {
       wellFormed(body.signers.includes(key), `this draft needs no signature from the key ${key}`);
@@ -3929,9 +3977,17 @@ var Outcome = oneOf("outcome", 0, [
   "unknown-hold",
   "hold-spent",
   "hold-expired",
-  "register-full"
+  "register-full",
+  "not-claimant",
+  "key-taken"
 ]);
-var LEAVE_THE_ID_UNUSED = ["conflict", "wrong-key", "unknown-origin"];
+var LEAVE_THE_ID_UNUSED = [
+  "conflict",
+  "wrong-key",
+  "unknown-origin",
+  "not-claimant",
+  "key-taken"
+];
 var Result = struct({ key: TransactionKey, outcome: Outcome });
 var ProvenResult = struct({ result: Result, position: i32, path: Path });
 var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
@@ -4034,6 +4090,10 @@ function cautionOn(outcome, origin) {
       return {};
     case "conflict":
       return notOfTheId("Another body had used the id");
+    case "key-taken":
+      return notOfTheId("Another transaction had used its payment key");
+    case "not-claimant":
+      return notOfTheId("Its claim was not signed by its member, so anybody could have made it");
     case "wrong-key":
     case "unknown-origin":
       return notOfTheId("This body was not signed for its origin, so anybody could have made it");
@@ -4257,8 +4317,8 @@ var Link = class {
       problem
     );
   }
-  async #exchange({ path, body, maxBytes = MAX_REPLY_BYTES }, signal) {
-    const headers = this.#authorization;
+  async #exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
+    const headers = { ...own, ...this.#authorization };
     const request = body === void 0 ? { headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
     try {
       const response = await this.send(this.#base + path, { ...request, signal, cache: "no-store", redirect: "error" });
@@ -4357,6 +4417,22 @@ var Floor = class {
   }
 };
 
+// src/gateway/keyed-transfer.ts
+function keyedAnswerIn(genesis, reply, order) {
+  const bytes2 = proofIn(reply.result ?? reply, "transaction");
+  if (bytes2 === void 0) return void 0;
+  const transaction = Transaction.parse(bytes2);
+  const answer = answerIn(genesis, transaction.key, reply);
+  if (answer === void 0) return void 0;
+  transaction.verify(genesis);
+  holds(order === void 0 || pays(transaction, order), "wrong-subject", "the transaction is another payment");
+  return { ...answer, transaction };
+}
+function pays({ body }, { from, to, amount, reference = "" }) {
+  const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
+  return legs.length === body.operations.length && legs.length <= 2 && legs[0]?.from === from && legs.at(-1)?.to === to && (legs.length === 1 || legs[1]?.from !== from) && body.reference === reference;
+}
+
 // src/gateway/statement-reply.ts
 function statementIn(genesis, number, period, reply) {
   const statement = reply.proof?.statement;
@@ -4380,6 +4456,7 @@ function absenceIn(genesis, number, reply) {
 // src/gateway/client.ts
 var USUAL_TIMEOUT_MILLIS = 3e4;
 var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
+var MAX_SCALES_KEPT = 1e5;
 var QUIET_FEED_PAUSE_MILLIS = 100;
 var MAX_SEAL_AGE_MILLIS = 3e4;
 var GranaryClient = class {
@@ -4387,6 +4464,7 @@ var GranaryClient = class {
   #link;
   #floor;
   #now;
+  #scales = /* @__PURE__ */ new Map();
   constructor(options) {
     const send = options.fetch ?? fetch;
     this.genesis = options.genesis;
@@ -4417,6 +4495,33 @@ var GranaryClient = class {
   async outcome(key, options) {
     encode(TransactionKey, key);
     return this.#answer(key, { path: `/v1/transactions/${key.origin}/${key.id}/${key.bodyHash}` }, options);
+  }
+  /**
+   * Has the gateway sign and pay a transfer, once for this key, through whichever of its member's gateways it is sent.
+   * The receipt proves the payment. That the gateway makes no other rests on the gateway, which has the payer's key.
+   */
+  async transfer(key, order, options) {
+    wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
+    for (const number of [order.from, order.to, order.amount]) encode(i64, number);
+    return this.#keyed(options, async (signal) => {
+      const amount = formatAmount(order.amount, await this.#scaleOf(order.from, { ...options, signal }));
+      const { from, to, reference } = order;
+      return {
+        about: `payment key ${key}`,
+        path: "/v1/transfers",
+        headers: { "Idempotency-Key": JSON.stringify(key) },
+        body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, order)
+      };
+    });
+  }
+  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  keyOutcome(key, options) {
+    return this.#keyed(options, async () => ({
+      about: `payment key ${key}`,
+      path: `/v1/keys/${encodeURIComponent(key)}`,
+      believe: (reply) => keyedAnswerIn(this.genesis, reply)
+    }));
   }
   /** The value is undefined if it is proven that there is no such account. */
   async account(number, options) {
@@ -4491,6 +4596,26 @@ var GranaryClient = class {
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
   }
+  async #keyed(options, question) {
+    try {
+      const answer = await within(options, async (deadline) => this.#link.ask(await question(deadline), deadline));
+      if ("height" in answer) await this.#floor.raise(answer.height);
+      return answer;
+    } catch (cause) {
+      return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
+    }
+  }
+  /** An account never changes its asset, nor an asset its scale. */
+  async #scaleOf(number, options) {
+    const known = this.#scales.get(number);
+    if (known !== void 0) return known;
+    const { value: account } = await this.account(number, options);
+    const asset = account && (await this.asset(account.asset, options)).value;
+    wellFormed(asset !== void 0, `there is no account ${number}`);
+    if (this.#scales.size >= MAX_SCALES_KEPT) this.#scales.clear();
+    this.#scales.set(number, asset.goods.scale);
+    return asset.goods.scale;
+  }
   async #record(key, about, path, options) {
     encode(RecordKey, key);
     return this.#read(
@@ -4559,7 +4684,15 @@ var EPOCH = 0;
 var OWN_LANE = -1;
 var MAX_RECORDS = 1e9;
 var DAY_MILLIS = 864e5;
-var STATEMENT_KINDS = { transactions: 1, vote: 4, attestation: 5, absence: 6, genesis: 7, displacement: 9 };
+var STATEMENT_KINDS = {
+  transactions: 1,
+  vote: 4,
+  attestation: 5,
+  absence: 6,
+  genesis: 7,
+  displacement: 9,
+  claims: 11
+};
 var Timing = struct({
   idWindowMillis: count,
   idSkewMillis: count,

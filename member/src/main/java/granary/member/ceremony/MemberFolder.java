@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * keys/NAME.key                any others that it has made for accounts
  * nodes/PUBLIC_KEY.key         one for each node
  * nodes/PUBLIC_KEY.never-run   there until that node's first folder is made
- * never-paid                   names the machine's notes that the folder is new
  * description.json             public
  * signature.json               public, once it has signed
  * genesis.json, accounts.bin   once it has joined

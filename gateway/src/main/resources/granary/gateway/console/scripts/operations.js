@@ -18,6 +18,7 @@ export function goodsInWords(goods) {
 }
 
 export function operationList({ body }) {
+  if (body.operations.length === 0) return h('p', 'A note on a payment key, which moves nothing.');
   return h(
     'ol.operations',
     body.operations.map((operation, step) => h('li', inWords(operation, `${body.origin}.${body.id}.${step}`))),
@@ -27,6 +28,7 @@ export function operationList({ body }) {
 /** With no lookups, for long lists. */
 export function summary({ body: { operations } }) {
   const [first] = operations;
+  if (first === undefined) return 'Note on a payment key';
   if (operations.length > 1) return `${operations.length} operations`;
   return first.type === 'transfer'
     ? ['Transfer from ', accountLink(first.from), ' to ', accountLink(first.to)]
