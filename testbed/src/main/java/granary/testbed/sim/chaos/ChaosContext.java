@@ -37,6 +37,10 @@ final class ChaosContext {
     private final Set<Runnable> repairs = new LinkedHashSet<>();
     private final SortedMap<String, Long> fired = new TreeMap<>();
     private final Set<SimNode> borrowedSeats = new HashSet<>();
+
+    /** Counts the storms, so that nothing which one storm has put off happens in the next. */
+    private int storm;
+
     private boolean over;
 
     ChaosContext(Simulation ledger, Workload workload, List<Lie> lies) {
@@ -99,8 +103,9 @@ final class ChaosContext {
 
     /** Does this later, unless the storm is over by then. */
     void later(long delayMillis, Runnable action) {
+        int asked = storm;
         world().after(delayMillis, () -> {
-            if (!over) {
+            if (!over && storm == asked) {
                 action.run();
             }
         });
@@ -138,6 +143,7 @@ final class ChaosContext {
     /** Begins another storm after {@link #end}. */
     void resume() {
         over = false;
+        storm++;
     }
 
     void end() {
