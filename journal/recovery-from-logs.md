@@ -46,7 +46,7 @@ Under a fork the simulator's checkers take the chain from what honest executors 
 Before the echo, 8 of the 9 cases of `ForkedOrderingTest` failed with two attested branches. So did 9 of the first 60 chaos seeds, of which about a third end in forks. The ninth case is about deletion.
 The planted bug `attested-without-echoes` keeps that shown.
 
-With the echo, 1,400 small chaos runs and 150 of middle sizes had 987 forks. In 136 runs honest executors echoed different branches, and 116 runs ended halted. Two runs failed, both in the harness:
+With the echo, and before the payment keys were merged, 1,400 small chaos runs and 150 of middle sizes had 987 forks. In 136 runs honest executors echoed different branches, and 116 runs ended halted. Two runs failed, both in the harness:
 a timer of the first storm fired in the second, and called an orderer honest whose key was in use. `AllOrderersWipedTest` passed on 150 seeds.
 
 ## What is left

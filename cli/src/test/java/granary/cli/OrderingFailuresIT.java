@@ -32,6 +32,7 @@ import granary.runtime.disk.Folders;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Branch;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Growth;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** On real processes, ordering loses all its disks or forks, and no saved transfer is undone. */
+@Slow
 @Timeout(600)
 class OrderingFailuresIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(150);

@@ -9,6 +9,7 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.Workload;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.random.RandomGenerator;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Every orderer loses its disk under load, on a rough network. The executors lose power up to a second before, and f of them stay
  * silent until the ledger has gone on. The checkers hold every later answer, root and vote to those from before.
  */
+@Slow
 class AllOrderersWipedTest {
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("sweep.seeds", 12));
