@@ -1,6 +1,6 @@
 # B663: entries that are restored without their cursor stop the follower
 
-Found by a developer, by reading, while fixing [B661](B661-a-restore-beside-a-follower.md). It is open.
+Found by a developer, by reading, while fixing [B661](B661-a-restore-beside-a-follower.md). It is fixed.
 
 ## How it showed
 
@@ -12,16 +12,13 @@ A restore into tables that have their keys, as with `--data-only` or after a fol
 
 ## Fix
 
-None. Skipping duplicates would accept rows that nobody has checked, perhaps of another network, and the follower's role may not read them. Stop the follower for such a restore.
+On a duplicate key the follower deletes the member's entries from its cursor on, under the cursor's lock, and fetches them again. Skipping duplicates
+would have accepted rows that nobody has checked, perhaps of another network. A role that may only insert is told which two grants it lacks.
 
 ## Cost
 
-None.
+The restored entries are fetched a second time.
 
 ## Tests
 
-`FollowIT.aFollowerGoesOnAfterARestoreOfTheEntriesAlone` is marked. It sets up that state by hand.
-
-## Attempts to break it
-
-There is no fix to break.
+`FollowIT.aFollowerGoesOnAfterARestoreOfTheEntriesAlone` sets up that state by hand, once with a false row.

@@ -259,7 +259,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B660](B660-two-ways-round-a-rival-run.md) | `pay` still paid twice after a stand-in, if the file was edited or only the journal was restored | fixed |
 | [B661](B661-a-restore-beside-a-follower.md) | `pg_restore --clean` beside a running follower doubled every row | fixed |
 | [B662](B662-one-target-beside-the-link.md) | `pay --dir ../folder` paid twice if only one of a link's targets lay beside the link | fixed |
-| [B663](B663-entries-restored-without-their-cursor.md) | Entries that are restored without their cursor stop the follower | **open** |
+| [B663](B663-entries-restored-without-their-cursor.md) | Entries that are restored without their cursor stop the follower | fixed |
 | [B664](B664-a-working-folder-that-becomes-a-link.md) | A stand-in is missed if the working folder was no link at first | fixed |
 | [B665](B665-a-caught-holder-is-not-replaced.md) | A holder that one fetch had caught was not replaced in the others | fixed |
 | [B666](B666-a-backlog-behind-silent-holders.md) | After a stall, a flood's backlog takes longer to run than the bound allows | **open** |
@@ -281,6 +281,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B750](B750-a-bank-of-the-same-name.md) | A number at a bank of the same name was paid to a stranger in the ledger | fixed |
 | [B751](B751-next-months-rent-was-paid.md) | A new payment that reused an `EndToEndId` was told that it had been paid | fixed |
 | [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |
+| [B771](B771-a-password-in-an-error.md) | `follow` printed the password of a malformed URL, and took mistakes for outages | fixed |
 | [B760](B760-amounts-that-read-two-ways.md) | An amount that could be read in two ways was guessed | fixed |
 | [B761](B761-runs-that-paid-twice.md) | `pay` paid a file twice, by a second folder or by a wrong guess | fixed |
 

@@ -218,9 +218,10 @@ public final class Granary extends BaseCommand {
         return truthful(ExitCode.BAD_INPUT, command.getCommandSpec());
     }
 
-    /** Rewords picocli's messages, which speak of Java's types. */
+    /** Rewords picocli's messages, which speak of Java's types, and quote arguments that may hold a password. */
     private static String inPlainWords(String complaint) {
         return complaint
+                .replaceAll("(?is)(postgres(?:ql)?:|password=).*", "$1...")
                 .replaceFirst("('[+-]?[0-9]+') is not (a long|an int)$", "$1 is too large")
                 .replaceFirst("is not (a long|an int)$", "is not a whole number")
                 .replaceFirst("is not a double$", "is not a number");

@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -18,21 +17,9 @@ import java.util.concurrent.TimeoutException;
 public final class FeedFollower {
     private static final int PAGES_AHEAD = 4;
 
-    /**
-     * These SQLSTATE classes are transient: a broken connection, a rollback, a lack of resources, a shutdown, a system
-     * error.
-     */
-    private static final Set<String> PASSING = Set.of("08", "40", "53", "57", "58");
-
-    /** This SQLSTATE means that the server is a standby, as it may be for a while during a failover. */
-    private static final String READ_ONLY = "25006";
-
-    /** These SQLSTATEs mean that a table or its key is missing, as they are for a while during a restore. */
-    private static final Set<String> RESTORING = Set.of("42P01", FeedTables.NO_KEY);
-
     private final Genesis genesis;
     private final int member;
-    private final String url;
+    private final DatabaseUrl url;
     private final FeedReader reader;
 
     /**
@@ -60,7 +47,7 @@ public final class FeedFollower {
     }
 
     /** The timeout is for each read of the ledger. */
-    public FeedFollower(Genesis genesis, GranaryClient client, int member, String url, Duration timeout) {
+    public FeedFollower(Genesis genesis, GranaryClient client, int member, DatabaseUrl url, Duration timeout) {
         this.genesis = genesis;
         this.member = member;
         this.url = url;
@@ -72,16 +59,16 @@ public final class FeedFollower {
      */
     public void follow(Observer observer) throws OutageException {
         try (var tables = new FeedTables(url, genesis, member)) {
-            // This repeats when another follower has moved the cursor, or the tables have been emptied.
+            // This repeats when another follower has moved the cursor, the tables have been emptied, or stray entries
+            // deleted.
             do {
                 tables.prepare();
             } while (!copyFrom(tables.cursor(), tables, observer));
         } catch (SQLException e) {
-            String state = String.valueOf(e.getSQLState());
-            if (PASSING.contains(state.substring(0, 2)) || state.equals(READ_ONLY) || RESTORING.contains(state)) {
-                throw new OutageException("the database is out of reach: " + e.getMessage(), e);
+            if (SqlFailures.passes(e)) {
+                throw new OutageException("the database is out of reach: " + SqlFailures.inWords(e), e);
             }
-            throw new SetupException("the database says: " + e.getMessage(), e);
+            throw new SetupException("cannot use the database: " + SqlFailures.inWords(e), e);
         } catch (CompletionException e) {
             if (e.getCause() instanceof TimeoutException || e.getCause() instanceof TradeException) {
                 throw new OutageException("no executor with an index of those entries answered in time", e);

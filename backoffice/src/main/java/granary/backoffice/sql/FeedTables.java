@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
 /** Reads and writes one member's rows in the PostgreSQL feed tables, over one connection. */
@@ -34,6 +33,10 @@ final class FeedTables implements AutoCloseable {
     /** The SQLSTATE for a key that is missing. A restore adds a table's key after its rows. */
     static final String NO_KEY = "42P10";
 
+    private static final String DUPLICATE = "23505";
+    private static final String NOT_PERMITTED = "42501";
+
+    private static final String TRIM = resource("trim.sql");
     private static final String APPEND = resource("append.sql");
 
     /** The columns are in the order of the arrays in {@link #APPEND}. */
@@ -62,15 +65,11 @@ final class FeedTables implements AutoCloseable {
     private final int member;
 
     /** Connects to the database. Settings in the URL override those made here. */
-    FeedTables(String url, Genesis genesis, int member) throws SQLException {
+    FeedTables(DatabaseUrl url, Genesis genesis, int member) throws SQLException {
         var settings = new Properties();
         PGProperty.APPLICATION_NAME.set(settings, "granary follow");
         PGProperty.SOCKET_TIMEOUT.set(settings, SILENCE_SECONDS);
-        String jdbcUrl = url.startsWith("jdbc:") ? url : "jdbc:" + url;
-        if (Driver.parseURL(jdbcUrl, null) == null) {
-            throw new SetupException("write the database as postgresql://HOST:PORT/NAME?user=ROLE");
-        }
-        connection = Objects.requireNonNull(new Driver().connect(jdbcUrl, settings));
+        connection = url.connect(settings);
         network = genesis.network().toString();
         this.member = member;
     }
@@ -124,8 +123,39 @@ final class FeedTables implements AutoCloseable {
         }
     }
 
-    /** Returns false, and changes nothing, unless the cursor is at the page's first entry. */
+    /**
+     * Returns false, and adds nothing, unless the cursor is at the page's first entry and the table has nothing beyond it.
+     * Whatever it has there is deleted.
+     */
     boolean append(FeedRows page) throws SQLException {
+        try {
+            return appendAtCursor(page);
+        } catch (SQLException e) {
+            if (!DUPLICATE.equals(e.getSQLState())) {
+                throw e;
+            }
+            // With nothing to delete, either another follower has just done it, or a key of the user's own objects.
+            return deleteBeyondCursor() == 0 && appendAtCursor(page);
+        }
+    }
+
+    private int deleteBeyondCursor() throws SQLException {
+        try (PreparedStatement trim = connection.prepareStatement(TRIM)) {
+            trim.setInt(1, member);
+            trim.setString(2, network);
+            return trim.executeUpdate();
+        } catch (SQLException e) {
+            if (NOT_PERMITTED.equals(e.getSQLState())) {
+                throw new SetupException(
+                        "granary_entries has entries beyond the cursor, as after a restore without granary_feeds. Grant this"
+                                + " role SELECT and DELETE on granary_entries, and it will replace them",
+                        e);
+            }
+            throw e;
+        }
+    }
+
+    private boolean appendAtCursor(FeedRows page) throws SQLException {
         try (PreparedStatement append = connection.prepareStatement(APPEND)) {
             int parameter = 1;
             append.setLong(parameter++, page.nextCursor());

@@ -1,5 +1,6 @@
 package granary.cli.prove;
 
+import granary.backoffice.sql.DatabaseUrl;
 import granary.backoffice.sql.FeedFollower;
 import granary.backoffice.sql.FeedFollower.OutageException;
 import granary.backoffice.sql.FeedFollower.Position;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
         description = "Keep a member's proven entries in PostgreSQL, with no gap and no repeat.",
         footer = {
             "",
-            "  granary follow 'postgresql://db.example.org/ledger?user=granary&sslmode=verify-full'",
+            "  granary follow 'postgresql://granary@db.example.org/ledger?sslmode=verify-full'",
             "",
             "The password goes in ~/.pgpass, or the file that PGPASSFILE names. It makes the tables",
             "granary_entries and granary_feeds, goes on from where they end, and outlasts any outage.",
@@ -56,11 +57,11 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
 
     @Override
     public Integer call() throws InterruptedException {
+        var url = new DatabaseUrl(database);
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
             int member = memberOption.orSelf(ledger);
             try (var session = new ClientSession(ledger, member)) {
-                var follower =
-                        new FeedFollower(ledger.genesis(), session.client(), member, database, timeout.duration());
+                var follower = new FeedFollower(ledger.genesis(), session.client(), member, url, timeout.duration());
                 while (true) {
                     try {
                         follower.follow(catchUp ? new CatchingUp(member) : _ -> say("Following the feed."));

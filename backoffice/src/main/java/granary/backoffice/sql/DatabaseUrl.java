@@ -1,0 +1,128 @@
+package granary.backoffice.sql;
+
+import granary.runtime.SetupException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/**
+ * A database's URL, in PostgreSQL's own form or the JDBC driver's. The driver knows only its own, and prints a URL that it
+ * cannot read. So it is given one that has been checked and has no password, and no message here quotes what was written.
+ */
+public final class DatabaseUrl {
+    private static final String HOST = "(?:[\\w.-]*|\\[[\\p{XDigit}:.%\\w]+])(?::\\d{1,5})?";
+    private static final Pattern FORM = Pattern.compile("(?:jdbc:)?postgres(?:ql)?://"
+            + "(?:(?<user>[^:/?]*)(?::(?<password>[^/?]*))?@)?"
+            + "(?<hosts>" + HOST + "(?:," + HOST + ")*)"
+            + "(?:/(?<name>[^/?@&;=]*))?"
+            + "(?:\\?(?<query>.*))?");
+
+    /** A value with this in it has swallowed the next parameter, and the server would quote it in an error. */
+    private static final Pattern SWALLOWED_PASSWORD = Pattern.compile("(?i)password=");
+
+    /** The driver would silently ignore PostgreSQL's own names for these. */
+    private static final Map<String, PGProperty> RENAMED = Map.of(
+            "application_name", PGProperty.APPLICATION_NAME,
+            "channel_binding", PGProperty.CHANNEL_BINDING,
+            "connect_timeout", PGProperty.CONNECT_TIMEOUT,
+            "gssencmode", PGProperty.GSS_ENC_MODE,
+            "target_session_attrs", PGProperty.TARGET_SERVER_TYPE);
+
+    private final String jdbcUrl;
+    private final Properties apart = new Properties();
+
+    /** Throws a {@link SetupException} if the text is no such URL. */
+    public DatabaseUrl(String text) {
+        Matcher parts = FORM.matcher(text);
+        if (!parts.matches()) {
+            throw malformed();
+        }
+        // Only in the driver's parameters does a plus sign stand for a space.
+        for (String name : new String[] {"user", "password"}) {
+            if (parts.group(name) != null && !parts.group(name).isEmpty()) {
+                apart.setProperty(name, decoded(parts.group(name).replace("+", "%2B")));
+            }
+        }
+        var query = new StringJoiner("&", "?", "").setEmptyValue("");
+        Arrays.stream(Objects.requireNonNullElse(parts.group("query"), "").split("&", -1))
+                .filter(parameter -> !parameter.isEmpty())
+                .forEach(parameter -> take(parameter, query));
+        jdbcUrl = "jdbc:postgresql://" + parts.group("hosts") + "/"
+                + Objects.requireNonNullElse(parts.group("name"), "") + query;
+        requireKnownChoices(settings(new Properties()));
+    }
+
+    /** What the URL says overrides the defaults. */
+    Connection connect(Properties defaults) throws SQLException {
+        return Objects.requireNonNull(new Driver().connect(jdbcUrl, over(defaults)));
+    }
+
+    /** Returns all that the driver will go by. */
+    Properties settings(Properties defaults) {
+        Properties settings = Driver.parseURL(jdbcUrl, over(defaults));
+        if (settings == null) {
+            throw malformed();
+        }
+        return settings;
+    }
+
+    private Properties over(Properties defaults) {
+        var settings = new Properties();
+        settings.putAll(defaults);
+        settings.putAll(apart);
+        return settings;
+    }
+
+    private void take(String parameter, StringJoiner query) {
+        String[] nameAndValue = parameter.split("=", 2);
+        String name = nameAndValue[0];
+        String value = nameAndValue.length == 2 ? nameAndValue[1] : "";
+        if (name.equals("password") || name.equals("sslpassword")) {
+            apart.setProperty(name, decoded(value));
+        } else if (!name.matches("[\\w.]+") || SWALLOWED_PASSWORD.matcher(value).find()) {
+            throw malformed();
+        } else if (name.equals("host") && decoded(value).startsWith("/")) {
+            throw new SetupException("the database must be reached by TCP, and not by a Unix socket. Name its host");
+        } else if (RENAMED.containsKey(name)) {
+            query.add(RENAMED.get(name).getName() + "=" + value.replace("read-write", "primary"));
+        } else {
+            query.add(parameter);
+        }
+    }
+
+    /** The driver would report these mistakes as a failure to connect. */
+    private static void requireKnownChoices(Properties settings) {
+        for (PGProperty setting : new PGProperty[] {PGProperty.SSL_MODE, PGProperty.TARGET_SERVER_TYPE}) {
+            String value = settings.getProperty(setting.getName(), "");
+            String[] choices = Objects.requireNonNull(setting.getChoices());
+            if (!value.isEmpty() && Arrays.stream(choices).noneMatch(value::equalsIgnoreCase)) {
+                throw new SetupException("in the database's URL, %s must be one of: %s"
+                        .formatted(setting.getName(), String.join(", ", choices)));
+            }
+        }
+    }
+
+    private static String decoded(String text) {
+        try {
+            return URLDecoder.decode(text, StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException _) {
+            throw malformed();
+        }
+    }
+
+    private static SetupException malformed() {
+        return new SetupException(
+                "write the database as postgresql://ROLE@HOST:PORT/NAME, with any parameters after it as"
+                        + " ?NAME=VALUE&NAME=VALUE. Write a / ? & or % within a part as %2F, %3F, %26 or %25");
+    }
+}
