@@ -99,17 +99,29 @@ public final class Statistics {
 
     /**
      * The longest time without a save while some transfer was waiting; a pause in the load is no gap. After k saves,
-     * something is waiting from the moment that the k+1st transfer falls due.
+     * something is waiting from the moment that the k+1st transfer falls due. Each id counts once, from its first send to
+     * its first outcome, because a retry can be answered from old results while the ledger stands still.
      */
     public double longestGapMillis(long endMicros) {
-        long[] due = sorted(rows().filter(this::hasWait), log::dueMicros);
-        long[] saved = sorted(rows().filter(this::hasWait).filter(log::isSaved), log::savedMicros);
+        long[] due = firstOfEachId(log::dueMicros);
+        long[] saved = firstOfEachId(log::savedMicros);
         long longest = 0;
         for (int k = 0; k <= saved.length && k < due.length; k++) {
             long waitingSince = k == 0 ? due[k] : Math.max(due[k], saved[k - 1]);
             longest = Math.max(longest, (k < saved.length ? saved[k] : endMicros) - waitingSince);
         }
         return longest / 1000.0;
+    }
+
+    /** The share of sends that had no outcome within two seconds of being due. */
+    public double latePerMillion() {
+        return slowerThan(2 * SECOND_MICROS)
+                * 1e6
+                / Math.max(1, rows().filter(this::hasWait).count());
+    }
+
+    public long overFiveSeconds() {
+        return slowerThan(5 * SECOND_MICROS);
     }
 
     /** Steps of one second, or of several if the run was long. */
@@ -135,6 +147,22 @@ public final class Statistics {
     /** A row that the client would not send has no latency. */
     private boolean hasWait(int row) {
         return !log.isInvalid(row) && !liars.contains(log.load().member(row));
+    }
+
+    private long slowerThan(long micros) {
+        return rows().filter(row -> hasWait(row) && log.latencyMicros(row) > micros)
+                .count();
+    }
+
+    /** Returns the earliest of these times for each id that has one, sorted. */
+    private long[] firstOfEachId(IntToLongFunction micros) {
+        long[] byHead = new long[log.rows()];
+        Arrays.fill(byHead, TransferLog.NEVER);
+        rows().filter(this::hasWait).forEach(row -> {
+            int head = log.load().links().head(row);
+            byHead[head] = Math.min(byHead[head], micros.applyAsLong(row));
+        });
+        return sorted(rows().filter(head -> byHead[head] != TransferLog.NEVER), head -> byHead[head]);
     }
 
     private List<Latencies> grouped(int groups, IntUnaryOperator groupOf) {

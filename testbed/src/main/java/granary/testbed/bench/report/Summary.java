@@ -223,6 +223,8 @@ public final class Summary {
                 .put("max_ms", number(latencies.maxMillis()))
                 .put("worst_p99_ms", number(worst.p99Millis()))
                 .put("longest_gap_ms", number(longestGapMillis))
+                .put("late_per_million", number(statistics.latePerMillion()))
+                .put("over_5_s", statistics.overFiveSeconds())
                 .put("read_p99_ms", number(readLatencies.p99Millis()))
                 .put("signatures", run.measured().signatures());
         decimalsByLayer(json.putObject("cpu_seconds"), this::cpuSeconds);

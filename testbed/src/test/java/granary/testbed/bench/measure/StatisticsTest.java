@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.testbed.bench.load.Load;
+import granary.testbed.bench.load.TraceFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StatisticsTest {
     private static final long NEVER = -1;
@@ -62,6 +68,34 @@ class StatisticsTest {
         row(10_100, 0, 10_200);
 
         assertThat(statistics().longestGapMillis(20_000_000)).isEqualTo(700);
+    }
+
+    @Test
+    void retriesThatAreAnsweredDuringAStallDoNotShortenIt(@TempDir Path dir) throws IOException {
+        var log = new TransferLog(TraceFile.read(Files.writeString(dir.resolve("trace.csv"), """
+            at_us,id,from,to,amount,after
+            0,1,1,2,5,
+            1000000,2,1,2,5,
+            4000000,1,1,2,5,
+            5000000,2,1,2,5,
+            """)));
+        long[] savedMicros = {100_000, NEVER, 4_010_000, 9_000_000};
+        IntStream.of(0, 2, 3).forEach(row -> log.saved(row, savedMicros[row], Outcome.SETTLED, 1, row));
+
+        assertThat(new Statistics(log, 5_000_000, Set.of()).longestGapMillis(60_000_000))
+                .isEqualTo(8000);
+    }
+
+    @Test
+    void lateTransfersAreCountedWithThoseThatHaveNoOutcome() {
+        row(0, 0, 2000);
+        row(0, 0, 2001);
+        row(0, 0, 5001);
+        row(0, 0, NEVER);
+        row(0, 44, NEVER);
+
+        assertThat(statistics(Set.of(44)).latePerMillion()).isEqualTo(750_000);
+        assertThat(statistics(Set.of(44)).overFiveSeconds()).isEqualTo(2);
     }
 
     @Test
