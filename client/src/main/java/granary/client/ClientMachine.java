@@ -8,6 +8,7 @@ import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
 import granary.client.outcome.OutcomeResolver;
 import granary.client.outcome.TransactionWatcher;
+import granary.client.peer.ClockCheck;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.Floor;
 import granary.client.peer.LedgerClock;
@@ -78,6 +79,7 @@ public final class ClientMachine implements Machine {
     private final TransactionOutbox outbox;
     private final OutcomeResolver<PendingTransaction> resolver;
     private final LedgerClock ledger;
+    private final ClockCheck clockCheck;
     private final EarlyTransactions earlyTransactions;
     private final TransactionWatcher transactionWatcher;
     private final OutcomeResolver<TransactionWatcher.Watched> watcherResolver;
@@ -98,6 +100,7 @@ public final class ClientMachine implements Machine {
         networkTag = TransactionBody.networkTag(genesis);
         peerHealth = new PeerHealth(host);
         ledger = new LedgerClock(host.clock());
+        clockCheck = new ClockCheck(host.clock());
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
         watches = new WatchCounter(host.network());
@@ -220,6 +223,11 @@ public final class ClientMachine implements Machine {
         floor.raise(height);
     }
 
+    /** Says how the wall clock seems wrong, if it does. A fast one fails reads, and either kind fails new ids. */
+    public Optional<String> clockDoubt() {
+        return clockCheck.doubt();
+    }
+
     @Override
     public void start() {}
 
@@ -282,6 +290,15 @@ public final class ClientMachine implements Machine {
     }
 
     private void fromExecutor(NodeId executor, Message message) {
+        switch (message) {
+            case ClientMessage.Outcomes outcomes ->
+                clockCheck.heard(executor, outcomes.seal().timeMillis());
+            case ClientMessage.Reply reply ->
+                clockCheck.heard(executor, reply.seal().timeMillis());
+            case ClientMessage.Feed feed ->
+                clockCheck.heard(executor, feed.page().seal().timeMillis());
+            default -> {}
+        }
         switch (message) {
             case ClientMessage.Outcomes outcomes -> onOutcomes(executor, outcomes);
             case ClientMessage.Absent(var absence) -> resolve(executor, 1, one -> one.absent(executor, absence));

@@ -31,6 +31,7 @@ import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HostedClient;
+import granary.runtime.monitor.ThrottledLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.LoggerFactory;
 
 /**
  * The verifying client, through which one member's applications submit transactions and read the ledger. It retries,
@@ -62,6 +64,11 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Each open call has an action here, which ends the call if the machine stops first. */
     private final Set<Runnable> endings = ConcurrentHashMap.newKeySet();
+
+    private final ThrottledLog log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
+
+    /** What the machine thought of the wall clock when a call last failed, or at any read since. */
+    private volatile Optional<String> clockDoubt = Optional.empty();
 
     private GranaryClient(HostedClient<ClientMachine> hosted) {
         this.hosted = hosted;
@@ -268,7 +275,7 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Says why calls may go unanswered, if the client knows of a cause that waiting will not remove. */
     public Optional<String> obstacle() {
-        return hosted.otherReleases().explanation();
+        return hosted.otherReleases().explanation().or(() -> clockDoubt);
     }
 
     /** Returns the client's metrics, such as bytes sent, retries and faults caught in peers. */
@@ -294,8 +301,12 @@ public final class GranaryClient implements AutoCloseable {
         Runnable unknown = () -> listener.accept(new Answer.Unknown(key));
         ask(
                 unknown,
-                machine -> call.make(
-                        machine, timeoutMillis, answer -> finish(machine, unknown, () -> listener.accept(answer))));
+                machine -> call.make(machine, timeoutMillis, answer -> {
+                    if (!(answer instanceof Answer.Saved)) {
+                        checkClock(machine);
+                    }
+                    finish(machine, unknown, () -> listener.accept(answer));
+                }));
     }
 
     private <T> CompletableFuture<T> fresh(Duration timeout, Call<Optional<T>> call) {
@@ -317,9 +328,19 @@ public final class GranaryClient implements AutoCloseable {
                 answer -> Thread.startVirtualThread(() -> answer.ifPresentOrElse(future::complete, unanswered));
         ask(
                 unanswered,
-                machine -> call.make(
-                        machine, timeoutMillis, answer -> finish(machine, unanswered, () -> complete.accept(answer))));
+                machine -> call.make(machine, timeoutMillis, answer -> {
+                    if (answer.isEmpty() || clockDoubt.isPresent()) {
+                        checkClock(machine);
+                    }
+                    finish(machine, unanswered, () -> complete.accept(answer));
+                }));
         return future;
+    }
+
+    /** An answer has no room for a reason, so the log gets it too. */
+    private void checkClock(ClientMachine machine) {
+        clockDoubt = machine.clockDoubt();
+        clockDoubt.ifPresent(doubt -> log.warn("clock", () -> doubt));
     }
 
     private void ask(Runnable ending, Consumer<ClientMachine> query) {

@@ -130,6 +130,7 @@ final class NodeDispatcher implements LinkListener {
         if (message instanceof StatusRequest(long request)) {
             SortedMap<String, Long> snapshot = metrics.snapshot();
             ProcessStats.addTo(snapshot);
+            snapshot.put(OperatorClient.WALL_CLOCK_METRIC, System.currentTimeMillis());
             links.send(sender, new Status(request, status(), snapshot, Release.VERSION));
         } else if (message instanceof StateRequest) {
             links.send(sender, new OwnState(lastStatus.state()));

@@ -25,6 +25,7 @@ import granary.protocol.port.Machine;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,6 +37,12 @@ import java.util.function.LongFunction;
  * it is answered, or fails with a {@link TimeoutException}. The client is safe to share between threads.
  */
 public final class OperatorClient implements AutoCloseable {
+    /** A node's status has the time by its wall clock under this name. */
+    static final String WALL_CLOCK_METRIC = "process.wall_millis";
+
+    /** This client adds to each status how far the node's wall clock was ahead of its own, as the answer came. */
+    public static final String CLOCK_LEAD_METRIC = "process.clock_lead_millis";
+
     private static final long REPEAT_MILLIS = 1_000;
 
     private final HostedClient<RequestMachine> requester;
@@ -53,7 +60,14 @@ public final class OperatorClient implements AutoCloseable {
     }
 
     public CompletableFuture<Status> status(NodeId node, Duration timeout) {
-        return ask(node, StatusRequest::new, Status.class, timeout);
+        return ask(node, StatusRequest::new, Status.class, timeout).thenApply(OperatorClient::withClockLead);
+    }
+
+    private static Status withClockLead(Status told) {
+        var metrics = new TreeMap<>(told.metrics());
+        long nowMillis = System.currentTimeMillis();
+        metrics.put(CLOCK_LEAD_METRIC, metrics.getOrDefault(WALL_CLOCK_METRIC, nowMillis) - nowMillis);
+        return new Status(told.request(), told.status(), metrics, told.version());
     }
 
     /** Whether the node does not answer because it runs a release that cannot link with this one. */

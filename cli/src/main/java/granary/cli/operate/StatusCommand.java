@@ -78,6 +78,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                 List<NodeReport> reports = answered.get();
                 var overview = new NetworkOverview(network.genesis(), reports, Convictions.in(network, reports));
                 Map<String, Object> status = asJson(network, reports, overview, metrics);
+                ClockComparison.warning(reports).ifPresent(common::progress);
                 status.put("asked_at_ms", asked.toEpochMilli());
                 common.print(status, forPeople(network, reports, overview));
                 if (everySeconds <= 0) {
