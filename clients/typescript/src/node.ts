@@ -69,7 +69,9 @@ export async function openDemo(dir = '.granary'): Promise<DemoNetwork> {
 }
 
 async function readSecret(file: string): Promise<Hex> {
-  const isPrivate = process.platform === 'win32' || ((await stat(file)).mode & 0o077) === 0;
+  const mode = (await stat(file)).mode & 0o777;
+  // Kubernetes mounts a secret with mode 0440 for a process that is not root.
+  const isPrivate = process.platform === 'win32' || (mode & 0o077) === 0 || mode === 0o440;
   wellFormed(isPrivate, `the key file ${file} is open to others than its owner. Run: chmod 600 ${file}`);
   const secret = (await readFile(file, 'utf8')).trim();
   wellFormed(/^[0-9a-fA-F]{64}$/.test(secret), `the key file ${file} must hold 64 hexadecimal digits`);

@@ -37,7 +37,10 @@ public final class KeyFile {
         return HexFormat.of().parseHex(text);
     }
 
-    /** Refuses a file that is open to anybody but its owner. */
+    /**
+     * Refuses a file that is open to anybody but its owner. Its group may read one that nobody may write, which is how
+     * Kubernetes mounts a secret for a process that is not root.
+     */
     public static String privateText(Path file) {
         try {
             String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
@@ -52,9 +55,10 @@ public final class KeyFile {
 
     private static void requirePrivate(Path file) throws IOException {
         String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
-        if (!mode.endsWith("------")) {
-            throw new SetupException("the key file %s is open to others than its owner (%s). Run: chmod 600 %s"
-                    .formatted(file, mode, file));
+        if (!mode.endsWith("------") && !mode.equals("r--r-----")) {
+            throw new SetupException(
+                    "the key file %s is open to others than its owner (%s). Run: chmod 600 %s, or mount it with mode 0440"
+                            .formatted(file, mode, file));
         }
     }
 }

@@ -16,12 +16,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * The paths from which a node starts: its genesis file, key file and data folder. The key lives outside the data
  * folder, so that it outlasts a wipe.
+ *
+ * @param markDir the folder of the vote mark, if that is not {@code mark} beside the key
  */
-public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
+public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<Path> markDir) {
+    public NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
+        this(genesisFile, keyFile, dataDir, Optional.empty());
+    }
+
     /**
      * The key says which of the network's nodes this is. This method refuses a genesis that lacks any member's
      * signature.
@@ -34,7 +41,8 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
 
     /** An orderer's or executor's vote mark is beside its key, and has a folder of its own, so that the key's may be read-only. */
     public Path voteMarkFile(NodeId orderer) {
-        return voteMarkIn(keyFile.resolveSibling(""), orderer);
+        Path besideKey = voteMarkIn(keyFile.resolveSibling(""), orderer);
+        return markDir.map(folder -> folder.resolve(besideKey.getFileName())).orElse(besideKey);
     }
 
     public static Path voteMarkIn(Path keyFolder, NodeId orderer) {
@@ -73,6 +81,7 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir) {
                 && Files.isDirectory(nearest)
                 && !Files.isWritable(nearest)) {
             throw new SetupException("the vote mark " + mark + " is missing, and this node may not write to " + nearest
+                    + ". If the key is on a read-only mount, set 'mark' in node.toml to a folder on a lasting disk"
                     + ". Put the true 'mark' folder back if it was only left behind, but never a copy. Otherwise make an"
                     + " empty one that the node's user owns, and "
                     + (orderer.layer() == Layer.ORDERING

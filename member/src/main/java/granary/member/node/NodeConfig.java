@@ -27,6 +27,7 @@ public record NodeConfig(
     private static final TomlSettings.Key GENESIS = new TomlSettings.Key("genesis", "\"genesis.json\"");
     private static final TomlSettings.Key KEY = new TomlSettings.Key("key", "\"node.key\"");
     private static final TomlSettings.Key DATA = new TomlSettings.Key("data", "\"data\"");
+    private static final TomlSettings.Key MARK = new TomlSettings.Key("mark", "\"mark\"");
     private static final TomlSettings.Key LISTEN = new TomlSettings.Key("listen", "\"0.0.0.0:7100\"");
     private static final TomlSettings.Key METRICS = new TomlSettings.Key("metrics", "\"127.0.0.1:13100\"");
     private static final TomlSettings.Key SHARED_MACHINE = new TomlSettings.Key("shared_machine", "true");
@@ -34,10 +35,12 @@ public record NodeConfig(
 
     /** Throws a {@link SetupException} that names every mistake, in the file or in what it points to, by its line. */
     public static NodeConfig read(Path file) {
-        var settings = TomlSettings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, METRICS, SHARED_MACHINE, INDEX));
+        var settings =
+                TomlSettings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, METRICS, SHARED_MACHINE, INDEX, MARK));
         Optional<Path> genesisFile = settings.path(GENESIS);
         Optional<Path> keyFile = settings.path(KEY);
         Optional<Path> dataDir = settings.path(DATA);
+        Optional<Path> markDir = settings.text(MARK).flatMap(_ -> settings.path(MARK));
         Optional<HostAndPort> listen = settings.text(LISTEN).flatMap(settings.checking(LISTEN, HostAndPort::parse));
         Optional<HostAndPort> metrics = settings.text(METRICS).flatMap(settings.checking(METRICS, HostAndPort::parse));
         // Gains a smaller heap and less compiling: with 104 nodes on one machine, the optimising compiler fell from 41%
@@ -59,7 +62,7 @@ public record NodeConfig(
         var _ = dataDir.flatMap(settings.checking(DATA, NodeConfig::requireFolder));
         settings.requireNoMistakes();
         return new NodeConfig(
-                new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElseThrow()),
+                new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElseThrow(), markDir),
                 listen,
                 metrics,
                 sharedMachine,
@@ -81,6 +84,10 @@ public record NodeConfig(
                 # The node's data. The folder must exist. If it is empty, the node recovers as one that has lost its disk.
                 data = "%s"
 
+                # The folder of the vote mark, if not "mark" beside the key, as when the key is on a read-only mount. It must outlast
+                # the process, lie outside the data, and never be restored from a backup. Move the mark there before you change this.
+                %s
+
                 # Where to listen, if not at this node's address in genesis: behind NAT, say, or on every interface.
                 %s
 
@@ -97,14 +104,15 @@ public record NodeConfig(
                         Toml.tomlEscape(files.genesisFile().toString()),
                         Toml.tomlEscape(files.keyFile().toString()),
                         Toml.tomlEscape(files.dataDir().toString()),
+                        lineFor(MARK, files.markDir().map(folder -> Toml.tomlEscape(folder.toString()))),
                         lineFor(LISTEN, listen),
                         lineFor(METRICS, metrics),
                         sharedMachine,
                         indexing);
     }
 
-    private static String lineFor(TomlSettings.Key key, Optional<HostAndPort> address) {
-        return address.map(chosen -> key.name() + " = \"" + chosen + "\"").orElse("# " + key.exampleLine());
+    private static String lineFor(TomlSettings.Key key, Optional<?> value) {
+        return value.map(chosen -> key.name() + " = \"" + chosen + "\"").orElse("# " + key.exampleLine());
     }
 
     /** A mistyped path or a disk that is not mounted must not pass for a lost disk, which costs a recovery. */

@@ -17,6 +17,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
 import granary.protocol.genesis.Timing;
+import granary.protocol.port.VoteMark;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
@@ -97,6 +98,26 @@ class NodeConfigTest {
                 "line 2: data: there is no folder",
                 "line 3: there is no setting 'colour'",
                 "'key' is missing. Add a line such as: key = \"node.key\"");
+    }
+
+    /** Kubernetes mounts a secret as a link into a folder that only it may change. */
+    @Test
+    void aMountedSecretServesAsTheKeyWithTheMarkElsewhere() throws IOException {
+        Path mounted = Files.createDirectories(folder.resolve("secret/..data")).resolve("node.key");
+        Files.setPosixFilePermissions(
+                Files.move(folder.resolve("node.key"), mounted), PosixFilePermissions.fromString("r--r-----"));
+        Files.createSymbolicLink(folder.resolve("secret/node.key"), mounted);
+        var files = new NodeFiles(
+                Path.of("genesis.json"), Path.of("secret/node.key"), Path.of("data"), Optional.of(Path.of("volume")));
+
+        NodeFiles read = read(new NodeConfig(files, Optional.empty(), Optional.empty(), false, IndexMode.OFF).toToml())
+                .files();
+        read.requireFolderForVoteMark(NodeId.ordering(1));
+        read.voteMark(GENESIS.network(), NodeId.ordering(1)).write(VoteMark.Stamp.FIRST);
+
+        assertThat(read.identity().self()).isEqualTo(NodeId.storage(2));
+        assertThat(folder.resolve("volume/ordering-1")).isNotEmptyFile();
+        assertThat(folder.resolve("secret/mark")).doesNotExist();
     }
 
     @Test

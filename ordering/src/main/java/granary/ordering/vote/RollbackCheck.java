@@ -85,12 +85,12 @@ public final class RollbackCheck {
     /** This call must precede any other write, or a crash could leave an emptied disk that looks whole. */
     public void start() {
         if (voteSigner.findsLossOnDisk()) {
-            onLoss();
+            onLoss("its disk is empty, or records a loss");
         } else if (!voteSigner.markVouchesForDisk()) {
             // The next start would find the same, so nothing is recorded, and the right disk or mark can still be put
             // back.
             stage = Stage.LOST;
-            host.monitor().count("disk_losses", 1);
+            reportLoss("its vote mark does not vouch for its data, as when either was restored from a copy");
         }
         askUntilPassed();
     }
@@ -168,19 +168,27 @@ public final class RollbackCheck {
         if (vote.view() > voteSigner.fence()) {
             highestLostView = Math.max(highestLostView, vote.view());
             if (stage != Stage.LOST) {
-                onLoss();
+                onLoss("a peer has shown it a vote of its own that its disk lacks");
             }
         }
     }
 
-    private void onLoss() {
+    private void onLoss(String cause) {
         boolean wasWaiting = isWaiting();
         stage = Stage.LOST;
         voteSigner.recordLoss();
-        host.monitor().count("disk_losses", 1);
+        reportLoss(cause);
         if (!wasWaiting) {
             askUntilPassed();
         }
+    }
+
+    private void reportLoss(String cause) {
+        host.monitor().count("disk_losses", 1);
+        host.monitor()
+                .warn(
+                        "this orderer fences itself, because " + cause
+                                + ". It votes again once a quorum of intact orderers has answered and their views have passed the fence");
     }
 
     private void passIfAnswered() {

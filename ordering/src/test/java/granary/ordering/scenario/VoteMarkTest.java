@@ -29,6 +29,7 @@ class VoteMarkTest {
         node.rollBack(backup);
 
         assertFencedAfterVotingFor(one, rival);
+        assertThat(node.monitor().warnings().getFirst()).contains("fences itself", "vote mark", "restored");
     }
 
     @Test

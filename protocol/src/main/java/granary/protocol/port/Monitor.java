@@ -12,6 +12,9 @@ public interface Monitor {
 
     void gauge(String name, long value);
 
+    /** Tells the operator of a rare event in this node itself. The sentence, like a name, comes from a fixed, small set. */
+    default void warn(String sentence) {}
+
     /** Records how long one item spent in a stage of processing. */
     void time(String stage, long millis);
 

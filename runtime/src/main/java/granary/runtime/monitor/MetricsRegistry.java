@@ -54,6 +54,11 @@ public final class MetricsRegistry implements Monitor {
     }
 
     @Override
+    public void warn(String sentence) {
+        log.warn(sentence, () -> sentence);
+    }
+
+    @Override
     public void blame(Peer peer, Fault fault) {
         String name = "blamed." + fault;
         count(name, 1);

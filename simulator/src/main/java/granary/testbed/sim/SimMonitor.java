@@ -19,6 +19,8 @@ public final class SimMonitor implements Monitor {
     private final Map<String, Long> gauges = new HashMap<>();
     private final Set<Blame> blames = new LinkedHashSet<>();
 
+    private final Set<String> warnings = new LinkedHashSet<>();
+
     public record Blame(Peer peer, Fault fault) {}
 
     SimMonitor(SimProcess process) {
@@ -45,6 +47,11 @@ public final class SimMonitor implements Monitor {
         return List.copyOf(blames);
     }
 
+    /** Each once, in the order in which they first came. */
+    public List<String> warnings() {
+        return List.copyOf(warnings);
+    }
+
     public boolean hasBlamed(Peer peer, Fault fault) {
         return blames.contains(new Blame(peer, fault));
     }
@@ -61,6 +68,11 @@ public final class SimMonitor implements Monitor {
     @Override
     public void gauge(String name, long value) {
         gauges.put(name, value);
+    }
+
+    @Override
+    public void warn(String sentence) {
+        warnings.add(sentence);
     }
 
     @Override
