@@ -3,6 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
+import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** This release's nodes go on with a ledger that 0.2.0 stored. */
+@Slow(seconds = 120)
 @Timeout(600)
 class OldLedgerIT {
     @Test

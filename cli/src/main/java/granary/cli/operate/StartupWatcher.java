@@ -1,5 +1,6 @@
 package granary.cli.operate;
 
+import granary.localnet.LocalGateway;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NodeReport;
 import granary.protocol.genesis.FaultMargin;
@@ -8,7 +9,9 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.runtime.SetupException;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +29,7 @@ final class StartupWatcher {
     /** A storage node that may have run before works at once, but is ready only about this much later. */
     private static final Duration WAIT_FOR_OLD_PROMISES = Duration.ofSeconds(40);
 
+    private static final Duration WAIT_FOR_GATEWAY = Duration.ofMinutes(1);
     private static final Duration EACH_ANSWER = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(300);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(2);
@@ -84,6 +88,34 @@ final class StartupWatcher {
             }
         }
         return true;
+    }
+
+    /** A gateway listens before it has links and has read its keys. Whoever calls it right after {@code up} needs both. */
+    static void awaitReady(LocalGateway gateway, Consumer<String> progress) throws InterruptedException {
+        Instant deadline = Instant.now().plus(WAIT_FOR_GATEWAY);
+        while (saysNotReady(gateway)) {
+            if (Instant.now().isAfter(deadline)) {
+                progress.accept("The gateway is not ready yet. Its log is " + gateway.logFile() + ".");
+                return;
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    /** A gateway that cannot be asked, as one that was given TLS, is not waited for. */
+    private static boolean saysNotReady(LocalGateway gateway) {
+        try {
+            var asking = (HttpURLConnection)
+                    gateway.url().orElseThrow().resolve("/ready").toURL().openConnection(Proxy.NO_PROXY);
+            asking.setReadTimeout((int) WAIT_FOR_GATEWAY.toMillis());
+            try {
+                return asking.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE;
+            } finally {
+                asking.disconnect();
+            }
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private static boolean hasStarted(NodeReport report, boolean storageReady) {

@@ -93,7 +93,11 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             UpgradeCommand.onLocalNetwork(new DemoLedgerAccess(network), common::progress);
             gateway.ifPresent(LocalGateway::awaitListening);
             common.progress("Sending a first transfer.");
-            return report(network, SmokeTransfer.send(network));
+            Answer first = SmokeTransfer.send(network);
+            if (first instanceof Answer.Saved && gateway.isPresent()) {
+                StartupWatcher.awaitReady(gateway.get(), common::progress);
+            }
+            return report(network, first);
         }
     }
 
