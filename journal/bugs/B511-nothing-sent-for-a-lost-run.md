@@ -16,7 +16,7 @@ A lost run counted as sent only if it had settled something. And until the file 
 A run has been sent if it has a manifest, a lot, a forgotten payment or a forgotten refusal. `pay` judges that when it has opened the journal, when it has read the ledger, and when it has read the file.
 A file that cannot be read may belong to any run whose path is lost.
 
-Until the journal is open, the manifests rule nothing out. Only a folder that has no journal, and [is known to be new](../../docs/gateway.md#restoring-a-journal), has sent nothing. That holds for bank files too, since a folder may have gone back to before its first journal.
+Until the journal is open, the manifests rule nothing out. Only a folder that has no journal, and is known to be new, has sent nothing. That holds for bank files too, since a folder may have gone back to before its first journal.
 
 ## Cost
 

@@ -34,7 +34,7 @@ What stays open:
 
 A folder that pays, and goes back to before its first journal, all within that hour, was [B300](B300-restore-to-before-the-first-journal.md).
 
-After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as [the manual](../../docs/gateway.md#restoring-a-journal) says.
+After a snapshot of memory, delete the journal's `mark-0` and `mark-1`, as the manual says.
 
 ## Cost
 

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -56,22 +55,8 @@ public final class PaymentRouter {
      * had too little.
      */
     public Optional<Route> admit(Transfer payment, AssetId from, AssetId to) {
-        return admit(payment, from, to, _ -> false);
-    }
-
-    /**
-     * Does the same, unless the ledger has shown that this very payment has run by the route. Its outcome is then final,
-     * whatever the route holds now. Only another bank's gateway must still find the route usable, or it would not sign.
-     */
-    public Optional<Route> admit(Transfer payment, AssetId from, AssetId to, Predicate<Route> ranBefore) {
         Optional<Route> found = routes.between(from, to);
-        found.ifPresent(route -> {
-            if (!ranBefore.test(route)) {
-                admit(payment, route);
-            } else if (route.gateway().isPresent()) {
-                route.requireUsable(proofBundle);
-            }
-        });
+        found.ifPresent(route -> admit(payment, route));
         return found;
     }
 

@@ -18,7 +18,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The gateway's access log, which records in JSON lines who asked for what. Signatures go to one file per day, which is
- * synced and kept. Requests go to one bounded file per caller, so that no caller can fill the journal's disk or push
+ * synced and kept. Requests go to one bounded file per caller, so that no caller can fill the gateway's disk or push
  * another's lines out. A file is opened for each line, so an operator may move it away at any time.
  */
 public final class AccessLog implements AutoCloseable {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps the end of the journal's disk from the callers that have filled it. Once less than the reserve is free, a caller
+ * Keeps the end of the gateway's disk from the callers that have filled it. Once less than the reserve is free, a caller
  * has nothing more signed if it has had more stored, since the gateway started, than is left. The others go on.
  */
 public final class DiskReserve {

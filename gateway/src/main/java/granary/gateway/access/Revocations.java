@@ -10,6 +10,7 @@ import granary.protocol.keys.PaymentKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class Revocations implements RevokedTokens {
     /** A gateway serves tokens only while its view of the log is dated within this of its clock. */
     public static final Duration MAX_AGE = Duration.ofSeconds(15);
+
+    /** The first views after a halt are still old. Under a wrong clock all are, and the caller should soon hear that. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final PaymentKeys log;
     private final PaymentSecret secret;
@@ -54,8 +60,15 @@ public final class Revocations implements RevokedTokens {
     @Override
     public boolean isRevoked(String sha256, Supplier<Duration> timeLeft) {
         KeyView view = newest();
-        if (view == null || !isRecent(view)) {
-            view = log.viewNow(timeLeft);
+        Supplier<Duration> patience = PaymentKeys.within(PATIENCE);
+        while (view == null
+                || (!isRecent(view)
+                        && patience.get().isPositive()
+                        && timeLeft.get().isPositive())) {
+            if (view != null) {
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+            view = log.view(timeLeft);
         }
         if (!isRecent(view)) {
             throw new TradeException(

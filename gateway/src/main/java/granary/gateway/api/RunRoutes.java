@@ -51,6 +51,7 @@ public final class RunRoutes implements RouteGroup {
             call.logSignatures(notes.stream().map(Transaction::key).toList());
             call.beginSending();
         });
+        call.endSending();
         JsonNode json = shown(status);
         if (status.hadFinished()) {
             throw Problem.KEY_USED.because("the run had nothing left to pay").with("run", json);
