@@ -88,6 +88,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
                         "holds/{id}",
                         "keys/{key}",
                         "members/{member}",
+                        "payment-files/{message_id}",
                         "transactions/{origin}/{id}/{bodyHash}");
         assertThat(code(send(with(token, "/v1/accounts/7?wait=1")))).isEqualTo("unanswered");
     }
