@@ -7,13 +7,14 @@ import granary.backoffice.files.FileRecord.Repeat;
 import granary.backoffice.files.PaymentPlan.Pay;
 import granary.backoffice.files.PaymentPlan.Step;
 import granary.backoffice.files.PaymentPlan.Write;
+import granary.backoffice.iso20022.AccountName;
+import granary.backoffice.iso20022.AccountName.Scheme;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.keys.KeyView;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.log.KeyUse;
-import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,18 +61,25 @@ record ForgottenFile(FileKeys names, Map<CreditTransfer, KeyUse> found) {
                 .isPresent();
     }
 
-    /**
-     * Replaces the step that a new file would take. A payment that names other accounts than were paid may still be this
-     * one, since an IBAN may have moved.
-     */
-    Step overrule(CreditTransfer asked, Optional<Transfer> meant, Step step) {
+    /** Replaces the step that a new file would take. A payment is not called settled if another creditor was paid. */
+    Step overrule(CreditTransfer asked, Step step, TransferCheck check) {
         KeyUse use = found.get(asked);
         if (use == null || !(FileRecord.of(use) instanceof Ran ran)) {
             return step instanceof Pay ? new Write(new Declined(Reason.ABORTED_SETTLEMENT_TIMEOUT)) : step;
         }
-        Optional<Fingerprint> own = meant.map(
-                transfer -> names.oldPayment(transfer, asked.reference().forLedger()));
+        Optional<Fingerprint> own = check.check(
+                        asItWasRead(asked, ran.transaction().origin()))
+                .meant()
+                .map(transfer -> names.oldPayment(transfer, asked.reference().forLedger()));
         return new Write(
                 !ran.settled() || own.equals(Optional.of(use.fingerprint())) ? ran : new Repeat(Likeness.UNCLEAR, ran));
+    }
+
+    /** The debtor's IBAN may have moved since, and version 0.2 took more creditors' numbers for the ledger's. */
+    private static CreditTransfer asItWasRead(CreditTransfer asked, long debtor) {
+        AccountName creditor = asked.creditor();
+        return asked.between(
+                new AccountName(Scheme.LEDGER, Long.toString(debtor)),
+                creditor.scheme() == Scheme.IBAN ? creditor : new AccountName(Scheme.LEDGER, creditor.id()));
     }
 }

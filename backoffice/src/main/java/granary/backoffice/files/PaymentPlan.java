@@ -67,10 +67,9 @@ final class PaymentPlan {
         router = new PaymentRouter(payer.routes(), proofs, payer.wallet());
         steps = routed(payments.stream()
                 .map(asked -> {
-                    TransferCheck.Result checked = check.check(asked);
-                    Step step = stepFor(asked, checked);
+                    Step step = stepFor(asked);
                     return forgotten
-                            .map(file -> file.overrule(asked, checked.meant(), step))
+                            .map(file -> file.overrule(asked, step, check))
                             .orElse(step);
                 })
                 .toList());
@@ -135,7 +134,8 @@ final class PaymentPlan {
      * A repeat is named as one whatever else is wrong with it, since any other reason would say that it is unpaid. Its
      * note uses the guards that are still free, since an IBAN that the debtor has got since may move on.
      */
-    private Step stepFor(CreditTransfer asked, TransferCheck.Result checked) {
+    private Step stepFor(CreditTransfer asked) {
+        TransferCheck.Result checked = check.check(asked);
         List<PaymentKey> keys = names.guards(asked, payer.ibans());
         Guards guards = Guards.in(
                 view,

@@ -30,6 +30,11 @@ public record CreditTransfer(
         return reference.endToEndId();
     }
 
+    public CreditTransfer between(AccountName from, AccountName to) {
+        return new CreditTransfer(
+                blockId, instructionId, reference, from, to, amount, currency, requestedDate, notBefore, unsupported);
+    }
+
     /** Leaves out the time, which depends on the machine's zone, so that a retry is recognized in any zone. */
     @Override
     public void write(LayoutWriter out) {
