@@ -13,28 +13,35 @@
 
 The account is the ledger's number, so naming it once by IBAN and once by number changes nothing.
 
-A file's verdicts never change. Signing an expired payment anew, as `pay` does for CSV, would save the sender a new `MsgId`. But a sender who has read
-`RJCT` may have paid by other means, and the same file must then not pay after all.
+A file's verdicts never change, since a sender who has read `RJCT` may have paid by other means.
 
-A payment whose first transaction has no known outcome could simply be rejected as a duplicate. The sender would take that for paid, and it may yet expire.
-So the first is settled or proven dead before the second file is decided.
-
-A `MsgId` is the folder's, and not a sender's, so two senders can collide, and the second is rejected. Keeping it by debtor would end that. But a sender who
+A `MsgId` is the member's, and not a sender's, so two senders can collide, and the second is rejected. Keeping it by debtor would end that. But a sender who
 corrects the debtor's account in a file that was already paid would then pay a second time.
 
-## One record for the gateway and the command line
+## From a journal to payment keys
 
-The gateway holds its own journal for as long as it runs. A second journal for the command would have paid a file once by each way. So files have a journal
-of their own, which either opens under a lock for one step, and never while it waits for the ledger or [for another bank](bugs/B51-slow-route.md). A file costs five openings.
+Until 0.3.0 each folder had a journal of files, which its gateway and its command shared under a lock. Another folder paid the same file again, and after a restore the journal
+rebuilt what it could from 32 bits of each `MsgId` that it had hidden in ids. [Payment keys](payment-keys.md) put the record on the ledger. What was left to decide:
 
-On a small network and a busy machine, a file of one payment took 0.2 s, and one of 10,000 took 2 to 5 s. Neither grew over 325 files and 250,000 payments.
-Closing the journal abandons a compaction, so small tables pile up until a large file keeps it open. A record of many gigabytes has not been tried.
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| What do a payment's keys derive from? | The `MsgId`, the digest and the position | Without the digest, two folders' different files under one `MsgId` could not both be imported |
+| What does a file's note use first? | A key of its `MsgId` and digest, with the `MsgId` as its guard | The `MsgId` alone could not record a rejection that leaves it free. One for a doubled `EndToEndId` depends on `ibans.csv`, so one gateway could reject what another pays |
+| Is a wrong `NbOfTxs` a note? | No. The file's bytes prove it, after a read of the present shows that the id is unused | The corrected file has the same digest, so the note would reject it too |
+| Sign before the file is opened, or after? | After. The token's ceiling is checked before | Signing first would leave the `MsgId` free when a route's owner is down, but the transfers would be dated before the opening, and need a second path for a lost race |
+| Does a pending payment expire? | No: a retry signs it again | `AB03` was final only because one journal knew every attempt. Cancelling gives the sender the same certainty in one block |
+| Where are a rejection's words? | Made anew from the file, the note's code and a few public words | Every member can read a note, and the words have IBANs |
+| A debtor with more than six IBANs | Its file is stopped, and nothing is final | Guarding only six would pay twice when a seventh moved. Further notes would not be atomic with the transfer |
 
-## Kills
+A rejection without guards, such as `CH03`, must not call a payment unpaid that another gateway has just reported as paid. So payments are decided only in a view of the present.
 
-Besides `BankFilesIT`, we killed the gateway six times and the command six times, each between 0 and 1.2 s after the journal began to write a file of 10,000 payments.
-Three kills left none paid, three a part, and six all. We then sent the payments under a new `MsgId`, and under the old. Each time the payee got exactly 10,000,
-and the two reports had 10,000 `ACSC` between them.
+The import keeps an old file's digest, which `OldDigest` still computes. It notes unpaid items apart from paid ones, since a second folder may have paid what the first had refused.
+A file that no journal has is found by the marks in its ids, and is never signed again.
+
+We tried it on a ledger of 0.2.0 with 11 files, two of 5,000 payments, and a journal that lacked six of them. Nine came back with the same codes, ids and times. Two that had been paid got `DU04`: one's
+debtor's IBAN had moved, and the other's creditor is no longer taken by number. The comparison now reads both names as 0.2.0 had, and all 11 agree.
+
+The first command line gave each wait a whole timeout, as it had with the journal. A key's loop signs again while time is left, so in an outage it never ended. It now has one deadline.
 
 ## Reading
 
@@ -63,6 +70,9 @@ Three things came of it.
 - The derived schema refused supplementary data in the message's own namespace, which the standard allows. That was our bug.
 - Many files name a creditor by a bare number at another bank. Such a number could be a stranger's in the ledger, hence [the rule about `CdtrAgt`](../docs/bank-files.md#accounts).
 - The npm package `iso20022.js` could not read our `camt.053` without the optional `TtlNtries`, so we write it.
+
+Three of four importers then failed on statements that passed the schema. So we also write `Stmt/CreDtTm`, `Acct/Svcr`, a report's `InitgPty`, and days in place of times for bookings. `iso20022.js` now reads a real
+statement. Odoo's importer was only read, and `genkgo/camt` was not tried again.
 
 By hand, the reports of version 10 and the statements, from those files and from `BankFilesIT`, passed the standard's own `pain.002.001.10` and
 `camt.053.001.08`. We could not get its `pain.002.001.03`, so those reports have passed only the derived schema.

@@ -1069,3 +1069,17 @@ The journal and its detectors are gone, and so are `KeyMarkTest`, `GatewayTest`'
 
 `JournalTest`, `JournalRecoveryTest` (with the marks of B85 and B86), `JournalPlaceTest`, `MachineMemoryTest`, `PageThrottleTest` and `ReplacedWorkingFolderTest` went with the code that they tested.
 Their promise, that no copy of a payer's disk pays twice, is now in `PaymentKeysTest` and in the tests of replicas and runs on real processes.
+
+## Bank files without a journal
+
+No second reader has checked these yet.
+
+| Gone | In its place |
+|---|---|
+| `FileJournalTest`, `PaymentFingerprintsTest`, `BankFilesIT`'s two tests of a missing journal, and the files' cases of `RestoredJournalsIT` | `BankFileReplicasIT`: with deleted and old caches, kills and a moved IBAN, every answer to a file is the same, and matches the payee's statement. `OldBankFilesIT` has the ids' fingerprints |
+| `aPaymentWhoseOutcomeIsUnknownIsNotSignedAgainForAnotherFile` | `aPaymentWhoseOutcomeIsUnknownIsPaidByOnlyOneOfItsFiles`. Both files are now pending, and the balance is the same |
+| `aFileThatPutsOffAPendingPaymentDoesNotSendIt` | Nothing: no file can send another's transaction, since none is stored |
+| The half of `whatExpiredOrWasRefusedStays...` about `AB03` | `BankFileEnquiriesIT`: a pending file is finished or cancelled elsewhere, and a rejection outlasts its cause |
+| `AM04` for an IBAN's next holder that reuses an id by number | `DU04`, which is stricter |
+
+Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than a caller may. In the other, the load could end before the IBAN's new holder had paid, which its last check demands. The load now goes on until it has.

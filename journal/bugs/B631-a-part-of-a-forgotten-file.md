@@ -12,17 +12,9 @@ B602's fix. Two folders that each pay one payment under one `MsgId`, in the same
 
 ## Fix
 
-None. With today's ids a journal must either reject a file that has paid, which is B602, or give statuses to a part of a file. The first is worse, since its sender may pay again by other means, so B602's fix stays.
-Ids with a digest of their whole file could tell the two apart. That was not tried: their bits are all in use, for the `MsgId` and for the payment.
-
-## Cost
-
-None.
+Ids had no bits left for a digest of their file. With [payment keys](../payment-keys.md) the ledger has the digest of every file, so no file is forgotten.
+A file of 0.2.0 whose journal was lost before the upgrade still has only its ids. A part of it gets true statuses, since `DU01` for a file that has paid would be worse.
 
 ## Tests
 
-`RestoredJournalsIT.WhenAnotherCopyHasPaid.aPartOfAForgottenFileIsRejectedUnderItsMessageId` is expected to fail.
-
-## Attempts to break it
-
-There is no fix to break.
+`BankFileEnquiriesIT.aFileThatWasOnlyOpenedKeepsItsIdAndIsFinishedOrCancelledElsewhere`, and `BankFileReplicasIT`.

@@ -244,7 +244,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B626](B626-an-unused-new-journal.md) | The only journal of keys that had paid was refused after an unused new one | fixed |
 | [B627](B627-two-journals-with-one-fingerprint.md) | Another gateway's payment under an equal key could pass for a gateway's own | fixed |
 | [B630](B630-a-cut-answer-looked-whole.md) | An answer of the gateway that was cut short looked whole | fixed |
-| [B631](B631-a-part-of-a-forgotten-file.md) | A part of a forgotten file does not get `DU01` | **open** |
+| [B631](B631-a-part-of-a-forgotten-file.md) | A part of a forgotten file does not get `DU01` | fixed |
 | [B635](B635-a-lost-round-of-echoes.md) | A stall and a reset leave a deadline of 14 s on a perfect network | fixed |
 | [B636](B636-steady-reads-at-a-far-gateway.md) | A far gateway that also serves 12 reads a second settles nothing | fixed |
 | [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | **open** |
@@ -253,7 +253,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |
 | [B650](B650-paid-by-number-then-a-moved-iban.md) | A payment that was made by number was made again once its debtor's IBAN had moved | fixed |
 | [B651](B651-another-name-for-a-bank.md) | A paid file got `DU01` when it was sent again with another name for a bank | fixed |
-| [B652](B652-forgotten-by-number-then-a-moved-iban.md) | A forgotten payment by number is made again by an IBAN that has moved (open) | **open** |
+| [B652](B652-forgotten-by-number-then-a-moved-iban.md) | A forgotten payment by number is made again by an IBAN that has moved | fixed |
 | [B655](B655-report-claimed-a-cancelling.md) | `node report` said that a recovery was cancelled although it could not cancel it | fixed |
 | [B656](B656-executor-on-a-given-up-chain.md) | An executor was `ready` on a chain that a recovery had given up, and was then convicted | fixed |
 | [B660](B660-two-ways-round-a-rival-run.md) | `pay` still paid twice after a stand-in, if the file was edited or only the journal was restored | fixed |

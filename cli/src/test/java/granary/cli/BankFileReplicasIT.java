@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
 import granary.cli.terminal.ExitCode;
-import granary.protocol.crypto.Ed25519;
-import granary.runtime.KeyFile;
+import granary.runtime.disk.Folders;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -22,34 +21,35 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Three gateways and a folder of one member are sent the same and overlapping bank files, while gateways are killed and
  * get back old caches or none, ids are cancelled, and the debtor's IBAN moves. The payee's statement is the truth.
  */
 @Slow(seconds = 90)
-class BankFileReplicasIT extends GatewayFixture {
-    private static final String USD = "USD@40";
+class BankFileReplicasIT extends ReplicasFixture {
     private static final String IBAN = "DE89370400440532013000";
-    private static final int MEMBER = 7;
-    private static final int KILLS_PER_ROUND = 3;
+    private static final int CALLS_BEFORE_A_KILL = 6;
+    private static final Duration PAUSE = Duration.ofMillis(100);
     private static final int SENDERS_PER_GATEWAY = 2;
     private static final int FILE_SIZE = 60;
 
-    private final List<FileReplica> replicas = new ArrayList<>();
+    private final List<Semaphore> callsBegun = List.of(new Semaphore(0), new Semaphore(0), new Semaphore(0));
     private final List<BankFile> files = Collections.synchronizedList(new ArrayList<>());
     private final Map<BankFile, List<String>> answers = new ConcurrentHashMap<>();
     private final Set<String> cancelled = ConcurrentHashMap.newKeySet();
     private final Set<String> toldPaid = ConcurrentHashMap.newKeySet();
     private final AtomicInteger unanswered = new AtomicInteger();
-    private Terminal clerk;
     private long debtor;
     private long payee;
     private volatile boolean ibanIsMoving;
@@ -64,64 +64,47 @@ class BankFileReplicasIT extends GatewayFixture {
     }
 
     @Test
-    void everyPayerGivesOneAnswerAndEachPaymentIsPaidOnce(@TempDir Path home) throws Exception {
-        issue(USD, 2, 40, "1.00");
-        payee = open(USD, 4);
-        clerk = Terminal.ofMember(home.resolve("clerk"), network, MEMBER);
-        Path accountsKey = clerk.dir().resolve("accounts.key");
-        debtor = funded(accountsKey);
-        long successor = funded(accountsKey);
-        try {
-            for (int replica = 0; replica < 3; replica++) {
-                Path dir = Terminal.ofMember(home.resolve("gateway-" + replica), network, MEMBER)
-                        .dir();
-                Files.copy(accountsKey, dir.resolve("accounts.key"), StandardCopyOption.REPLACE_EXISTING);
-                replicas.add(new FileReplica(dir));
-            }
-            giveIban(clerk.dir(), debtor);
-            for (FileReplica replica : replicas) {
-                giveIban(replica.dir(), debtor);
-            }
-
-            round(1, debtor);
-            // The folders now disagree on the IBAN for a while, and a new file that gave the number would be another
-            // debtor's.
-            ibanIsMoving = true;
-            round(2, successor);
-            giveIban(clerk.dir(), successor);
-
-            checkAgainstTheStatement();
-        } finally {
-            replicas.forEach(FileReplica::close);
+    void everyPayerGivesOneAnswerAndEachPaymentIsPaidOnce() throws IOException {
+        payee = 900;
+        debtor = fundedAccount();
+        long successor = fundedAccount();
+        giveIban(member.dir(), debtor);
+        for (GatewayReplica replica : replicas) {
+            giveIban(replica.dir(), debtor);
         }
+
+        round(1, debtor);
+        // The folders now disagree on the IBAN, and a new file that gave the number would be another debtor's.
+        ibanIsMoving = true;
+        round(2, successor);
+
+        checkAgainstTheStatement();
     }
 
-    /** Each gateway is killed once, and comes back with the IBAN on that account. Then every file is brought to its end. */
-    private void round(long seed, long holder) throws IOException {
+    /** Each gateway is killed once, and comes back with the IBAN on that account. Then each is sent every file. */
+    private void round(int round, long holder) throws IOException {
         var faulty = new AtomicBoolean(true);
         var senders = new ArrayList<CompletableFuture<Void>>();
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int sender = 0; sender <= replicas.size() * SENDERS_PER_GATEWAY; sender++) {
-                var random = new Random(seed * 100 + sender);
-                Optional<FileReplica> replica =
-                        Optional.of(replicas.get(sender % replicas.size())).filter(_ -> !senders.isEmpty());
+                var random = new Random(round * 100L + sender);
+                int replica = sender % replicas.size();
+                Runnable step = sender == 0 ? () -> payByCommand(pick(random)) : () -> act(replica, random);
                 senders.add(CompletableFuture.runAsync(
                         () -> {
                             while (faulty.get()) {
-                                replica.ifPresentOrElse(one -> act(one, random), () -> payByCommand(pick(random)));
+                                step.run();
                             }
                         },
                         threads));
             }
             try {
-                for (int kill = 0; kill < KILLS_PER_ROUND; kill++) {
-                    FileReplica victim = replicas.get(kill);
-                    victim.awaitARequestInFlight();
-                    victim.kill();
-                    victim.harmCache((int) seed + kill);
-                    giveIban(victim.dir(), holder);
-                    victim.start();
+                for (int replica = 0; replica < replicas.size(); replica++) {
+                    killInFlight(replica);
+                    giveIban(replicas.get(replica).dir(), holder);
+                    restartWithoutItsCache(replicas.get(replica), (round + replica) % 2 == 0);
                 }
+                awaitABalanceOtherThan(FUNDS, holder);
             } finally {
                 faulty.set(false);
             }
@@ -129,29 +112,64 @@ class BankFileReplicasIT extends GatewayFixture {
         }
         replicas.parallelStream().forEach(replica -> {
             for (BankFile file : List.copyOf(files)) {
-                Reply reply = replica.call(
-                                caller -> caller.payFile("?wait=120", xml(file)).join())
-                        .orElseThrow();
+                Reply reply = replica.caller().payFile("?wait=120", xml(file)).join();
                 assertThat(reply.status()).as(reply.text()).isEqualTo(200);
                 note(file, reply.text());
             }
         });
     }
 
-    private void act(FileReplica replica, Random random) {
+    private void killInFlight(int replica) {
+        callsBegun.get(replica).drainPermits();
+        callsBegun.get(replica).acquireUninterruptibly(CALLS_BEFORE_A_KILL);
+        LockSupport.parkNanos(PAUSE.toNanos());
+        replicas.get(replica).kill();
+    }
+
+    /** It gets no cache, or the one that the gateway which was killed before it had then. */
+    private void restartWithoutItsCache(GatewayReplica replica, boolean getsAnOldOne) throws IOException {
+        Path last = member.dir().resolve("last-cache");
+        Path given = member.dir().resolve("given-cache");
+        Folders.delete(given);
+        if (getsAnOldOne && Files.exists(last)) {
+            Files.move(last, given);
+        }
+        Folders.delete(last);
+        GatewayReplica.copy(replica.cache(), last);
+        replica.restartWith(given, replica.cache());
+    }
+
+    private void act(int replica, Random random) {
+        if (call(replica, caller -> caller.get("/ready")).isEmpty()) {
+            LockSupport.parkNanos(PAUSE.toNanos());
+            return;
+        }
         BankFile file = pick(random);
         String id = file.ids().get(random.nextInt(FILE_SIZE));
         int choice = random.nextInt(20);
+        callsBegun.get(replica).release();
         if (choice == 0) {
-            var _ = replica.call(caller -> caller.delete("/v1/payment-files/" + file.messageId()));
+            var _ = call(replica, caller -> caller.delete("/v1/payment-files/" + file.messageId()));
         } else if (choice <= 2 && !ibanIsMoving) {
-            replica.call(caller -> caller.delete("/v1/accounts/" + debtor + "/end-to-end-ids/" + id))
+            call(replica, caller -> caller.delete("/v1/accounts/" + debtor + "/end-to-end-ids/" + id))
                     .filter(reply -> reply.status() == 200 || reply.status() == 409)
                     .ifPresent(reply -> (reply.status() == 200 ? cancelled : toldPaid).add(id));
         } else {
-            replica.call(caller -> caller.payFile("?wait=20", xml(file)).join())
+            call(replica, caller -> caller.payFile("?wait=20", xml(file)).join())
                     .filter(reply -> reply.status() == 200)
                     .ifPresentOrElse(reply -> note(file, reply.text()), unanswered::incrementAndGet);
+        }
+    }
+
+    /** Returns nothing if the gateway is down, or is killed before it has answered. */
+    private Optional<Reply> call(int replica, Function<GatewayCaller, Reply> request) {
+        try {
+            return Optional.of(request.apply(replica(replica)));
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException) {
+                return Optional.empty();
+            }
+            throw e;
         }
     }
 
@@ -172,10 +190,10 @@ class BankFileReplicasIT extends GatewayFixture {
 
     private void payByCommand(BankFile file) {
         try {
-            Files.writeString(clerk.dir().resolve("file.xml"), xml(file));
-            Terminal.Ended ended = clerk.run("pay ~/file.xml --report ~/report.xml");
+            Files.writeString(member.dir().resolve("file.xml"), xml(file));
+            Terminal.Ended ended = member.run("pay ~/file.xml --report ~/report.xml");
             assertThat(ended.exitCode()).as(ended.err()).isIn(ExitCode.DONE, ExitCode.REFUSED);
-            note(file, Files.readString(clerk.dir().resolve("report.xml")));
+            note(file, Files.readString(member.dir().resolve("report.xml")));
         } catch (IOException e) {
             throw new AssertionError(e);
         }
@@ -191,7 +209,8 @@ class BankFileReplicasIT extends GatewayFixture {
     }
 
     private void checkAgainstTheStatement() {
-        BankMessage statement = BankMessage.of(gateway.get("/v1/accounts/" + payee + "/statement?format=camt.053")
+        BankMessage statement = BankMessage.of(replica(0)
+                .getWithToken("/v1/accounts/" + payee + "/statement?format=camt.053")
                 .text());
         List<String> paid = statement.all("//Refs/EndToEndId");
         List<String> transactions = statement.all("//Refs/AcctSvcrRef");
@@ -222,32 +241,21 @@ class BankFileReplicasIT extends GatewayFixture {
         assertThat(paid.stream().map(settledBy::get)).containsExactlyElementsOf(transactions);
 
         assertThat(answers.keySet()).containsAll(files);
-        assertThat(Set.copyOf(statement.all("//DbtrAcct/Id/Othr/Id"))).hasSize(2);
+        assertThat(Set.copyOf(statement.all("//DbtrAcct/Id/Othr/Id")))
+                .contains(Long.toString(debtor))
+                .hasSize(2);
         assertThat(unanswered).hasPositiveValue();
     }
 
     private String xml(BankFile file) {
         String xml = paying(
-                file.messageId(),
-                debtor,
-                file.ids().stream().map(id -> new Payment(id, payee, "0.01")).toList());
+                        file.messageId(),
+                        debtor,
+                        file.ids().stream()
+                                .map(id -> new Payment(id, payee, "1"))
+                                .toList())
+                .replace("USD", "XXX");
         return file.byIban() ? xml.replace("<Othr><Id>" + debtor + "</Id></Othr>", "<IBAN>" + IBAN + "</IBAN>") : xml;
-    }
-
-    private long funded(Path accountsKey) {
-        long number =
-                gateway.get("/v1/members/" + MEMBER).ok().get("next_account").longValue();
-        gateway.operate(
-                        "{'type': 'open-account', 'account': %d, 'asset': '%s', 'keys': ['%s']}"
-                                .formatted(
-                                        number,
-                                        USD,
-                                        Ed25519.SCHEME
-                                                .signer(KeyFile.read(accountsKey))
-                                                .publicKey()),
-                        "{'type': 'issue', 'asset': '%s', 'to': %d, 'amount': '100000'}".formatted(USD, number))
-                .ok();
-        return number;
     }
 
     private static void giveIban(Path dir, long holder) throws IOException {

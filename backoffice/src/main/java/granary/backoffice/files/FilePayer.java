@@ -54,14 +54,13 @@ public record FilePayer(
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);
         FileStanding standing = FileStanding.in(view, log, file);
-        boolean isNew = standing instanceof Unused;
-        if (isNew) {
+        if (standing instanceof Unused) {
             standing =
                     file.miscount().map(miscount -> refuse(file, miscount)).orElseGet(() -> open(file, view, counted));
         }
         return switch (standing) {
             case Refused(Rejection rejection, long height) -> StatusReport.rejecting(file, rejection, height);
-            case Open open -> decide(file, open, isNew, counted);
+            case Open open -> decide(file, open, counted);
             case Unused _ ->
                 StatusReport.of(file, Collections.nCopies(file.transfers().size(), new PaymentStatus.Pending()), 0);
         };
@@ -93,12 +92,12 @@ public record FilePayer(
 
     /**
      * The file's own bytes prove that it never pays, so its message id stays free for a corrected one. But that one may
-     * have come first, and has the same digest. A note that is signed now lands after it.
+     * have come first, and has the same digest.
      */
     private FileStanding refuse(PaymentInitiation file, Rejection miscount) {
-        long height = log.keys().barrier(timeLeft);
-        FileStanding standing = FileStanding.in(log.keys().view(timeLeft), log, file);
-        return standing instanceof Unused ? new Refused(miscount, height) : standing;
+        KeyView view = log.keys().viewNow(timeLeft);
+        FileStanding standing = FileStanding.in(view, log, file);
+        return standing instanceof Unused ? new Refused(miscount, view.height()) : standing;
     }
 
     /** Leaves the file unused, as far as is known, if the time runs out. */
@@ -133,15 +132,15 @@ public record FilePayer(
 
     /**
      * A rejection that uses no guard would call a payment unpaid that another gateway has just reported as paid. So the
-     * view must be as late as this request, which the receipt of a new file's opening has made it.
+     * view must be as late as this request.
      */
-    private StatusReport decide(PaymentInitiation file, Open open, boolean isNew, Set<CreditTransfer> counted) {
+    private StatusReport decide(PaymentInitiation file, Open open, Set<CreditTransfer> counted) {
         List<Optional<KeyUse>> uses = recorded(log.keys().view(timeLeft), open, file);
         List<Integer> undecided = IntStream.range(0, uses.size())
                 .filter(position -> uses.get(position).isEmpty())
                 .boxed()
                 .toList();
-        if (!undecided.isEmpty() && !isNew) {
+        if (!undecided.isEmpty()) {
             log.keys().viewNow(timeLeft);
         }
         List<PaymentKey> keys = undecided.stream()

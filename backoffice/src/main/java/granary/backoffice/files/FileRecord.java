@@ -42,7 +42,11 @@ sealed interface FileRecord {
         }
     }
 
-    /** @param argument a few words for {@link RejectionTexts}, which tell only of what is in the ledger */
+    /**
+     * A payer has rejected the payment, or a whole file.
+     *
+     * @param argument a few words for {@link RejectionTexts}, which tell only of what is in the ledger
+     */
     record Declined(Reason reason, String argument) implements FileRecord {
         private static final int MAX_ARGUMENT_CHARS = 86;
 

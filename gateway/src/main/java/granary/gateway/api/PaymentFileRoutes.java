@@ -162,6 +162,7 @@ public record PaymentFileRoutes(
     }
 
     private static void answerIfCancelled(ApiCall call, boolean cancelled, String name, JsonNode found) {
+        call.endSending();
         if (!cancelled) {
             throw Problem.KEY_USED.because("nothing was left to cancel").with(name, found);
         }
