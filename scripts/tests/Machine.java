@@ -38,7 +38,8 @@ final class Machine {
         if (!System.getProperty("user.name").equals("root")) {
             unshare.addAll(List.of("--map-current-user", "--keep-caps"));
         }
-        unshare.addAll(List.of("sh", "-c", "ip link set lo up && exec \"$@\"", "sh"));
+        // The right that brings the interface up would also let a test write to its read-only files.
+        unshare.addAll(List.of("sh", "-c", "ip link set lo up && exec setpriv --ambient-caps=-all \"$@\"", "sh"));
         ownLoopback =
                 succeeds(Stream.concat(unshare.stream(), Stream.of("true")).toList()) ? unshare : List.of();
     }
