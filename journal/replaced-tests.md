@@ -1025,3 +1025,7 @@ A second reader found the first **stricter**, and the second **as strict** for t
 
 `Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` became `aFileIsTheSameWhileItsAgentsShowOneBic`. Its row for an agent with only the debtor's bank's name now expects another bank, since that was [B750](bugs/B750-a-bank-of-the-same-name.md).
 `BankFilesIT`'s repeat that is dated ahead now expects `DU04` with the words "this or another payment", for [B751](bugs/B751-next-months-rent-was-paid.md). No second reader has checked either yet.
+
+## Seeds side by side
+
+`HeavyMemberTest` and `BurstBeforeTenLeadersTest` looped over seeds 1 to 4, and now have one case for each, with the same load and bound. Four cases share a heap of 12 GiB, where one had 3 GiB. No second reader has checked this yet.

@@ -1,0 +1,50 @@
+# Running all checks side by side
+
+## Problem
+
+`.ci/run` took 54 minutes on 32 cores, and `./granary test` took 11. Maven starts a module's tests only when those of every module below it have passed,
+one JVM ran all 25 classes of integration tests in turn, and the model check, TypeScript, the README and the release came after that.
+
+Timing each class in a JVM of its own showed the shape of the work. The unit tests and scenarios cost about 5,500 s of CPU, of which the testbed's are 3,000.
+Most integration tests take one to three minutes and use about two cores, in bursts. So the work fits in a few minutes if nothing waits for anything else.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `forkCount` alone | It halved the testbed's time with two forks, but the chain of modules stays, and forks of different modules know nothing of each other. Not pursued |
+| One Maven for each module, after one build | Maven 3.8 finds a sibling's jar only if it packages it in the same run, or if it was installed. The nodes need jars for their class cache, and installing would write to the user's repository. Rejected on paper |
+| One module that scans all others' tests | One queue, but one class path: the client's tests would no longer show that it works without native libraries. Rejected on paper |
+| A JVM for each class | Tried, for the timings. The ordering layer's tests cost 680 s of CPU this way, much of it warming up. That is too much for two cores |
+| JUnit's console launcher, with a small queue in front | Chosen. Short classes share JVMs, slow ones run alone, scripts join the same queue, and `taskset` gives each part its own cores. No Maven plugin can do the last two |
+
+The queue is in Java, because the JDK is the one tool that every user has, and it knows a container's limits on cores and memory. Plain `mvn verify` still works, in turn.
+
+## What each change gave
+
+All figures are from one 32-core virtual machine that other builds used at the same time, so wall times are upper bounds. The run itself adds about 40 to the load.
+
+| Change | Before | After | Load |
+|---|---|---|---|
+| All of it, `.ci/run`, which now also has `lint` and `nemesis` | 54 min | 10 min 38 s, with 172 min of CPU outside detached nodes | 60 to 100 |
+| Four seeds side by side, `BurstBeforeTenLeadersTest` | 502 s | 83 s | 80 to 100 |
+| The same, `HeavyMemberTest` | 539 s | 105 s | 80 to 100 |
+| Static checks beside the tests | before any test | 81 s on 2 cores, which nothing waits for | 85 |
+| Spin, TypeScript, the README and the release beside the tests | 846 s, as the sum of their times | the longest, 328 s | 85 |
+| `./granary test` side by side, with most of the testbed left to `--all` | 11 min | 2 min 50 s, of which `LocalNetworkIT` took 148 s | 30 to 60 |
+
+Networks of real processes now hold about two thirds of all core-seconds, because each keeps four cores while it mostly waits. Three cores each would be the next step. We kept four, since a limit missed by chance costs more than a minute does.
+
+## Ports
+
+A local network guards its ports only while a command works with it. A test that stops a network could therefore find its ports taken by another test's.
+Dividing the range among the parts would have made two networks of one test collide more often. So each part gets a network namespace with its own loopback, and sees exactly what it saw when it ran alone.
+The parts that download packages share the machine's loopback, and none of them resumes a stopped network. Where `unshare` is not allowed, all parts share it, and that small risk remains.
+The runtime's tests took ports from a shared range with no guard at all, and now guard a block as local networks do.
+
+## What went wrong
+
+- `-DskipTests` does not stop Failsafe 3.6, so a build with `verify` ran the integration tests. The build stops at `package`.
+- `VerdictsTest` needs Surefire's `basedir` property.
+- With only a loopback, every node logged a warning, which `WatchingIT` caught ([B700](bugs/B700-a-warning-about-hardware-addresses.md)).
+- The launcher's feed ends with no list of failures, so the end of a log could miss the cause. Failures are now picked from the whole log.
