@@ -32,6 +32,9 @@ All figures are from one 32-core virtual machine that other builds used at the s
 | Static checks beside the tests | before any test | 81 s on 2 cores, which nothing waits for | 85 |
 | Spin, TypeScript, the README and the release beside the tests | 846 s, as the sum of their times | the longest, 328 s | 85 |
 | `./granary test` side by side, with most of the testbed left to `--all` | 11 min | 2 min 50 s, of which `LocalNetworkIT` took 148 s | 30 to 60 |
+| The same in a fresh clone on two cores (`taskset`), after 18 more classes and methods were marked slow | not measured | 8 min 27 s with the build | 60 to 90 |
+
+A second run of `.ci/run`, while other builds took half the machine (load 115 to 135), lasted 18 min 37 s. The short `nemesis` passed on two shared cores in 8 minutes.
 
 Networks of real processes now hold about two thirds of all core-seconds, because each keeps four cores while it mostly waits. Three cores each would be the next step. We kept four, since a limit missed by chance costs more than a minute does.
 
