@@ -1083,3 +1083,6 @@ No second reader has checked these yet.
 | `AM04` for an IBAN's next holder that reuses an id by number | `DU04`, which is stricter |
 
 Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than a caller may. In the other, the load could end before the IBAN's new holder had paid, which its last check demands. The load now goes on until it has.
+## Seeds side by side
+
+`HeavyMemberTest` and `BurstBeforeTenLeadersTest` looped over seeds 1 to 4, and now have one case for each, with the same load and bound. Four cases share a heap of 12 GiB, where one had 3 GiB. No second reader has checked this yet.
