@@ -8,11 +8,12 @@ VARIANTS = {
     "disperser-bad-encoding": "parity-piece padding signature plain-piece malformed false-work",
     "disperser-flood": "thin full scatter bloat submit phantoms pieces", "disperser-hoard": "thin one-short postdated",
     "false-root": "", "stale-read": "no-results part dawdle", "bad-snapshot": "", "false-entries": "",
+    "false-echo": "silent part forged ahead",
 }
 LIES = {
     "ordering": ["equivocate", "silent", "censor", "slow-leader", "stall", "uncertified"],
     "storage": ["withhold", "corrupt", "sign-without-storing", "disperser-withhold", "disperser-bad-encoding", "disperser-flood", "disperser-hoard"],
-    "execution": ["false-root", "stale-read", "bad-snapshot", "false-entries"],
+    "execution": ["false-root", "stale-read", "bad-snapshot", "false-entries", "false-echo"],
     "member": ["disperser-bad-encoding", "disperser-flood", "disperser-hoard"],
 }
 # How late or how hard. A flood at its usual rate would starve one machine.

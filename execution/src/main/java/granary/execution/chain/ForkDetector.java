@@ -8,6 +8,7 @@ import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ForkDetector {
     private static final Logger LOG = LoggerFactory.getLogger(ForkDetector.class);
+
+    /** Every peer may have an answer in a task, so larger blocks than honest orderers vote for are ignored. */
+    private static final int MAX_BLOCK_BYTES = 128 << 10;
 
     private final Verifier verifier;
     private final Host host;
@@ -68,7 +72,7 @@ final class ForkDetector {
     }
 
     void receive(NodeId peer, ChainSegment segment) {
-        if (segment.blocks().size() == 1 && asked.remove(peer, segment.last().height()) && !segment.isDetached()) {
+        if (isSmall(segment) && asked.remove(peer, segment.last().height()) && !segment.isDetached()) {
             host.workers().run(() -> verifier.ordering().segment(segment), verdict -> {
                 switch (verdict) {
                     case Verified<ChainSegment> verified -> compare(verified.value());
@@ -106,6 +110,12 @@ final class ForkDetector {
         }
         Branch.of(other)
                 .ifPresent(theirs -> log.proof(height).flatMap(Branch::of).ifPresent(ours -> keep(ours, theirs)));
+    }
+
+    private static boolean isSmall(ChainSegment segment) {
+        return segment.blocks().size() == 1
+                && segment.blocks().getFirst().bytes() <= MAX_BLOCK_BYTES
+                && segment.bridge().size() <= FinalBlocks.MAX_BRIDGE_HEADERS;
     }
 
     private boolean isNews(long height) {

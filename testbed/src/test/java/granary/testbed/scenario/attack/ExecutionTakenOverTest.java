@@ -21,6 +21,7 @@ import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Watch;
+import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.register.Hold;
@@ -73,7 +74,16 @@ class ExecutionTakenOverTest {
     }
 
     @Test
+    void theyCanStopTheLedgerByEchoingNothing() {
+        ledger.world.allowWaitsOf(120_000);
+
+        assertThat(ledger.submit(ledger.client(0), ledger.transfer(0, 1, 5))).isInstanceOf(Answer.Unknown.class);
+        assertThat(ledger.figure(Layer.EXECUTION, "results")).isZero();
+    }
+
+    @Test
     void theyCanMakeAClientBelieveThatATransferExpiredAlthoughItRuns() {
+        echoEverything();
         ledger.world.runFor(3000);
         eachLiar((liar, node) -> liar.on(
                 Watch.class,
@@ -113,6 +123,7 @@ class ExecutionTakenOverTest {
 
     @Test
     void theyCanHaltTheHonestExecutorsButNotMakeThemSignTheirRoot() {
+        echoEverything();
         var honestRoots = new ArrayList<Hash>();
         eachLiar((liar, node) -> liar.on(Attested.class, (honest, word) -> {
             Attestation truth = word.attestation().statement();
@@ -133,6 +144,10 @@ class ExecutionTakenOverTest {
         liar.send(NodeId.ordering(0), new BlocksRequest(1));
         ledger.world.runUntil(() -> !liar.received(Blocks.class).isEmpty());
         return liar.received(Blocks.class).getFirst().segment().finalization();
+    }
+
+    private void echoEverything() {
+        eachLiar((liar, _) -> liar.on(ExecutionMessage.Echoed.class, liar::send));
     }
 
     private void eachLiar(BiConsumer<ScriptedMachine, NodeId> action) {

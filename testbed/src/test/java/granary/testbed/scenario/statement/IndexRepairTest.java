@@ -3,6 +3,7 @@ package granary.testbed.scenario.statement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.index.IndexMode;
+import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.transaction.TransactionBody;
 import granary.testbed.byzantine.plan.Lie;
@@ -38,7 +39,13 @@ class IndexRepairTest {
         IndexedLedger indexed = withHistoryThatNobodyIndexed(7);
         SimNode indexer = indexed.executor(0);
         optIn(indexed, List.of(indexer));
-        indexed.executor(2).crash();
+        // One peer is down and another neither attests nor answers, so every seal needs the indexer's attestation.
+        SimNode mute = indexed.executor(2);
+        indexed.world
+                .links()
+                .drop(envelope -> envelope.from().equals(mute)
+                        && (envelope.carries(ExecutionMessage.Attested.class)
+                                || envelope.to().equals(indexed.client)));
         indexed.executor(3).crash();
         SimNetwork.Rule stuck = stallMidway(indexed, indexer);
 

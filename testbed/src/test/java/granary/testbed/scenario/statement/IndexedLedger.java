@@ -59,6 +59,8 @@ final class IndexedLedger {
     private final List<Line> lines = new ArrayList<>();
     private final Map<NodeId, IndexMode> choices = new TreeMap<>();
 
+    private long firstPaidMillis = Long.MAX_VALUE;
+
     IndexedLedger(long seed, NetworkSize size, IntFunction<IndexMode> choiceOf) {
         ledger = new Simulation(seed, new TestGenesis(size));
         world = ledger.world();
@@ -121,10 +123,15 @@ final class IndexedLedger {
         for (CompletableFuture<Answer> answer : answers) {
             Receipt receipt = ((Answer.Settled) ledger.await(answer)).receipt();
             note(receipt, operations);
+            firstPaidMillis = Math.min(firstPaidMillis, receipt.block().record().timeMillis());
             millis = Math.max(millis, receipt.block().record().timeMillis());
         }
         lines.sort(Comparator.comparingLong(Line::height).thenComparingInt(Line::position));
         return millis;
+    }
+
+    long firstPaidMillis() {
+        return firstPaidMillis;
     }
 
     List<Line> lines() {

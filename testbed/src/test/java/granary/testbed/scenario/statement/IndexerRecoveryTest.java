@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.StatementAnswer;
 import granary.execution.index.IndexMode;
-import granary.protocol.message.ChainMessage;
+import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.StorageMessage;
@@ -87,7 +87,7 @@ class IndexerRecoveryTest {
         onlyTheLiar.lift();
         awaitWhole(indexed, indexer);
         indexed.assertServesEverything(indexer);
-        assertThat(indexer.monitor().metric("index.replayed_blocks")).isZero();
+        assertReplayedNoEntry(indexed, indexer);
     }
 
     @Test
@@ -119,7 +119,7 @@ class IndexerRecoveryTest {
         for (SimNode indexer : indexed.ledger.execution().subList(0, 3)) {
             awaitWhole(indexed, indexer);
             indexed.assertServesEverything(indexer);
-            assertThat(indexer.monitor().metric("index.replayed_blocks")).isZero();
+            assertReplayedNoEntry(indexed, indexer);
         }
     }
 
@@ -180,7 +180,7 @@ class IndexerRecoveryTest {
         awaitWhole(indexed, indexer);
         indexed.assertServesEverything(indexer);
         assertThat(liars.told(Lie.BAD_SNAPSHOT)).isPositive();
-        assertThat(indexer.monitor().metric("index.replayed_blocks")).isZero();
+        assertReplayedNoEntry(indexed, indexer);
     }
 
     private static long missingBlocks(SimNode indexer) {
@@ -200,12 +200,20 @@ class IndexerRecoveryTest {
         indexed.ledger.awaitReady();
     }
 
-    /** A replay would fill the hole too, and hide that peers did not. Only a replay still asks for the first block. */
+    /** A replay would fill the hole too, and hide that peers did not. Only a replay still asks for the first batch. */
     private static void preventReplays(IndexedLedger indexed) {
+        long expiryMillis =
+                indexed.firstPaidMillis() + indexed.world.genesis().timing().batchLifetimeMillis();
         var _ = indexed.world
                 .links()
-                .drop(envelope ->
-                        envelope.message() instanceof ChainMessage.BlocksRequest request && request.fromHeight() == 1);
+                .drop(envelope -> envelope.from().isIn(Layer.EXECUTION)
+                        && envelope.message() instanceof StorageMessage.PieceRequest request
+                        && request.expiryMillis() <= expiryMillis);
+    }
+
+    private static void assertReplayedNoEntry(IndexedLedger indexed, SimNode indexer) {
+        assertThat(indexer.monitor().metric("index.replayed_blocks"))
+                .isLessThan(indexed.lines().getFirst().height());
     }
 
     private static SimNetwork.Rule keepEntriesFrom(IndexedLedger indexed, SimNode indexer) {
