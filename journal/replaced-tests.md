@@ -1037,3 +1037,18 @@ These await a second reader.
 | `OrderingTakenOverTest.overAThird…CanHaveTheSameMoneySpentTwice` | The same attack, in which neither transfer may be saved |
 | `HistoryCheckerTest.savedWithOneNodeTooFew` and the campaign's `no-quorum-execution`, with nine executors away | Five away |
 | `OneChain`'s rule that a recovery gives up no block that was served | It gives up none that was attested, and orderers are held to their earlier votes |
+
+## Tests that five live executors, or a given-up attestation, made possible
+
+With [the echo](echo.md), saving needs nine executors, and only confirmed blocks are finished. No seed, load or deadline changed. None of these has had its second reader yet.
+
+| Was | Is |
+|---|---|
+| `ReplayTurnsTest` and `TwoSnapshotsTest` cut eight executors off, and let five go on | The same cuts let echoes and blocks through, and nothing else. The ledgers fall behind as before |
+| `AttestationTest.fourExecutorsRunOn…` crashed nine | It crashes one and cuts off the ledgers of eight, with the same assertions. `EchoTest.eightFinishNothing…` has real crashes |
+| `IndexRepairTest.theIndexerSignsCurrentBlocks…` crashed two of four | One is crashed, and one neither attests nor answers, so every seal still needs the indexer |
+| Two of `ExecutionTakenOverTest` had five liars that echo nothing | They echo. A new case shows that they can stop the ledger otherwise |
+| `IndexerRecoveryTest` kept block 1 from a replay, and demanded that no block was replayed | A replay now reads its own log, so the first batch is kept from it, and no block with an entry may be replayed |
+| `GivenUpCheckpointTest`, `GivenUpAttestationTest` and `AttestationTest.anAttestationAboveTheBlockNamedInASurvey…` began with a given-up block that had been attested | `ForkTest.aDiskWithGivenUpBlocks…` has one executor alone log and apply such blocks, and demands more than a halt: true roots, the whole feed and no evidence against it. `BlockLogTest.aCheckpointAtTheTip…` has only moved, to thirteen executors |
+| Those tests took the disk of another network's run, which now stands for five faulty executors | `ForkTest.anExecutorThatHasFinishedAnotherChainHalts` demands the halt, and no answer to a read. It no longer demands that the node hides what it attested |
+| `CatchUpTest.answerThatIsTooLong…` demanded that two parts arrive in order, which links do not promise | It sorts them by their numbers first |

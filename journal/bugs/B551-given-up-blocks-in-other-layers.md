@@ -15,6 +15,8 @@ An executor keeps its peers' attestations for up to 1,024 heights ahead of its o
 
 ## Fix
 
+The executor's part of this fix, and its tests, have given way to [the echo](../echo.md).
+
 An executor that answers a survey forgets the attestations above the last block that it has seen final. Every executor must answer, and every named block stands, so no attestation of a given-up block is left with any of them.
 
 A storage node that has followed no block since its start checks a segment that does not extend its last block. If the segment is final, has another parent and is later in time, the node's own block was given up.

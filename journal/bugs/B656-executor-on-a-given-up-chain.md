@@ -13,6 +13,8 @@ An executor took its checkpoint for final, so a lower tip counted as reached. It
 
 ## Fix
 
+The executor's part of this fix, and its tests, have given way to [the echo](../echo.md).
+
 The checkpoint with which an executor starts counts only once a final block extends it, or more than f orderers name it as their tip (`StartCheck`). Until then the executor is `catching-up`, answers no reads, sends and shows no attestation, and takes no snapshot.
 If a later final block at the next height has another parent, it halts, and tells its operator to empty its data folder. That takes a quorum's finalization, and the node deletes nothing.
 

@@ -2,8 +2,6 @@
 
 Found by a tester of earlier fixes, on real processes.
 
-It is fixed where the executor runs the new blocks, and open where a snapshot skips them.
-
 ## How it showed
 
 As in [B656](B656-executor-on-a-given-up-chain.md), an executor answered the survey on an empty disk and got its real one back, which the manual forbids. Its checkpoint was at height 93, and it alone had run blocks up to 114, of which the last were given up.
@@ -15,22 +13,18 @@ After a restart, blocks above the checkpoint run again, and the index skips a he
 
 ## Fix
 
-Before an executor runs a final block at a height that its index holds, it compares the block's digest with the one in its stored record. If they differ, it halts and tells its operator to empty its data folder.
-Two final blocks at one height differ only after a joint recovery. The node has not written or attested the new block, so a restart meets the same check.
-
-**Still open.** An executor that is far enough behind takes a snapshot and does not run those blocks, so its index keeps the old entries. That can also happen to one that halted and is restarted later on the same data.
-An index that an earlier build left in this state is not noticed either. Emptying `data/` mends all of these.
-A whole fix would drop the index's pages, slices, buffer and segments from the first replaced height up. It has not been tried.
+With [the echo](../echo.md), a block is indexed only once it is confirmed, and a recovery gives up no confirmed block. A first fix compared each block with the stored
+record and halted, which missed blocks that a snapshot skipped. It is deleted. An index that 0.2.0 left in this state is not noticed; emptying `data/` mends it.
 
 ## Cost
 
-An indexer reads one stored record for each block that it runs again after a restart. One with given-up blocks does not mend itself, and serves nothing once it has halted, even if those blocks had no entries.
+That of the echo.
 
 ## Tests
 
-`GivenUpCheckpointTest.anIndexerHaltsBeforeItRunsABlockInPlaceOfOneThatItHasIndexed` fails without the fix, with the executor `ready`. `aSnapshotDoesNotLeaveEntriesOfGivenUpBlocksInTheIndex` shows the open part, and is marked `@KnownBug`.
+`ForkTest.aDiskWithGivenUpBlocksLeavesNothingOfThemInTheRootsTheIndexOrTheEvidence`, with and without a snapshot.
 
 ## Attempts to break it
 
-Another tester ran that case on real processes, and the indexer halted. After a later restart it was `ready` with feeds at 503, which is the open part. No healthy indexer halted through kills, old disks, a joint recovery and a lying orderer.
-The first tester also saw a request for a feed stop such an executor with 65. The open part probably still allows that.
+These were against the first fix. Another tester ran that case on real processes, and the indexer halted. After a later restart it was `ready` with feeds at 503, which that fix left open. No healthy indexer halted through kills, old disks, a joint recovery and a lying orderer.
+The first tester also saw a request for a feed stop such an executor with 65.

@@ -12,17 +12,17 @@ Evidence is checked against genesis alone, and a recovery leaves nothing there. 
 
 ## Fix
 
-None. Honest executors forget such attestations, so it takes a party that keeps one on purpose. Demanding that both name the same block would end this, but would also acquit an executor that signs for a block that was never final.
-To tell the two apart, attestations would have to name the recovery that they follow. That was not tried.
+With [the echo](../echo.md), an executor attests only a confirmed block, and a recovery gives up none. So an honest executor never signs two blocks for one height.
+The check of evidence is unchanged: demanding that both attestations name one block would acquit an executor that signs for a block that was never final.
 
 ## Cost
 
-None.
+That of the echo.
 
 ## Tests
 
-`GivenUpAttestationTest` is expected to fail.
+`ForkTest.aDiskWithGivenUpBlocksLeavesNothingOfThemInTheRootsTheIndexOrTheEvidence`. Its layer fails on any attestation of a block that is given up.
 
 ## Attempts to break it
 
-There is no fix to break.
+None yet.

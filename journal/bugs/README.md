@@ -268,8 +268,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B672](B672-advice-that-pays-a-run-again.md) | `pay` advised an earlier run's name for a run that was half paid | fixed |
 | [B673](B673-equal-codes-of-two-banks.md) | A number at another bank was paid to a stranger in the ledger | fixed |
 | [B675](B675-a-late-check-of-a-forwarded-piece.md) | The simulator took a late check of a forwarded bad piece for an unjust blame | fixed |
-| [B676](B676-given-up-blocks-in-the-index.md) | An executor's index kept the entries of blocks that a recovery had given up | **open** |
-| [B680](B680-an-attestation-of-a-given-up-block.md) | An attestation of a block that a recovery gave up can convict an honest executor | **open** |
+| [B676](B676-given-up-blocks-in-the-index.md) | An executor's index kept the entries of blocks that a recovery had given up | fixed |
+| [B680](B680-an-attestation-of-a-given-up-block.md) | An attestation of a block that a recovery gave up can convict an honest executor | fixed |
 | [B681](B681-one-number-in-two-clearing-systems.md) | Two banks with one number in different clearing systems were taken for one | fixed |
 | [B682](B682-advice-names-another-months-run.md) | After a restore, `pay` advised another month's run for a half-paid file | fixed |
 | [B683](B683-one-run-advised-among-several.md) | `pay` still chose one run where several had paid rows of a file | fixed |

@@ -5,9 +5,12 @@
  * <h2>Protocol</h2>
  *
  * <ol>
- *   <li>{@code supply} takes the finalized chain from ordering, and each batch that it names from storage. Batches are
- *       fetched and checked in parallel, often while they are still being ordered.
+ *   <li>{@code chain} takes the finalized chain from ordering, syncs it in the block log, and echoes it to the other
+ *       executors. A block is confirmed once n − f have echoed it, or it has a seal.
+ *   <li>{@code supply} takes each batch that the log names from storage. Batches are fetched and checked in parallel,
+ *       often while they are still being ordered.
  *   <li>{@code ledger} applies each block's transactions in order, on one thread, and gives results and a state root.
+ *       That happens while the echoes travel. The steps below wait until the block is confirmed.
  *   <li>{@code attest} signs every height and broadcasts the signature. Matching signatures from more than a third,
  *       with the block's finalization, make a seal.
  *   <li>{@code serve} hands clients their results, accounts and records, with Merkle proofs up to a seal.
@@ -20,14 +23,16 @@
  *
  * <ul>
  *   <li><b>Ordering:</b> it checks the finalization, the hash chain, and each block's availability certificate again,
- *       against the block's time too. A batch that fails is skipped with an alarm, never waited for.
+ *       against the block's time too. A batch that fails is skipped with an alarm, never waited for. A finalization
+ *       does not show that ordering has not forked, so only the echoes decide which branch counts.
  *   <li><b>Storage:</b> it checks each piece, the re-encoding, and every transaction's signature. A batch that fails is
  *       void: it runs as empty, and is kept as evidence.
  *   <li><b>Other executors:</b> it takes a snapshot and old results only under a seal. It never adopts their root in
- *       place of its own, and never waits for them.
+ *       place of its own. It waits for their echoes, of which the honest ones are enough.
  *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member. The id window is bounded
  *       by the chain's own budget, and {@code HeapRequirement} turns that into the heap that a node needs.
- *   <li><b>Itself:</b> when a quorum signs another root, it halts.
+ *   <li><b>Itself:</b> when a quorum signs another root, it halts. When its mark shows that its disk is old, it counts as
+ *       faulty until its peers have confirmed its log.
  * </ul>
  *
  * <h2>Invariants</h2>
@@ -35,6 +40,8 @@
  * <ul>
  *   <li>Results and roots depend on genesis and the finalized chain alone: not on clocks, tuning, the order in which
  *       tasks end, or where ids lie in memory.
+ *   <li>Whatever ordering does, confirmed blocks lie on one chain. Nothing else is attested, archived, indexed or answered.
+ *   <li>No echo leaves before its block is synced, and none conflicts with an earlier one unless a confirmed block does.
  *   <li>A body has at most one result, and an origin's id is used by at most one body, for ever.
  *   <li>No block runs unless the id window holds every result that could bear on it.
  *   <li>An id leaves memory only once its window has closed and the index on disk has it.

@@ -190,6 +190,19 @@ class BlockLogTest {
         assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
     }
 
+    @Test
+    void aCheckpointAtTheTipOfAChainThatStandsStillIsServed() {
+        layer.setOrdering(false);
+        for (int i = 0; i < 15; i++) {
+            layer.order(layer.transfer(1, 2, 1));
+            world.runFor(1000);
+            node.rollBack(node.disk().copy());
+            layer.awaitReady();
+        }
+
+        assertThat(client.balanceFrom(node, 1, node.height())).isEqualTo(layer.balance(1));
+    }
+
     private static void removeLogAndMark(SimNode stopped) {
         stopped.disk()
                 .tamper(new Writes().deleteRange(LogTable.STAMPS.key(), LogTable.FINALIZATIONS.key(Long.MAX_VALUE)));

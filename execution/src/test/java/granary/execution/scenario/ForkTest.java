@@ -7,6 +7,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage.Echoed;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.register.LeafRange;
 import granary.protocol.state.Receipt;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Transaction;
@@ -190,8 +191,11 @@ class ForkTest {
         loser.markFaulty();
 
         loser.rollBack(other.executor(0).snapshot());
+        world.runFor(10);
+        long read = client.sendRead(loser, LeafRange.of(1), 0);
         world.runFor(15_000);
 
+        assertThat(client.answerTo(read)).isEmpty();
         assertThat(loser.status().state()).isEqualTo(NodeStatus.State.HALTED);
         assertThat(loser.status().detail()).contains("empty its data folder");
         assertThat(winner.isReady()).isTrue();
