@@ -11,6 +11,7 @@ import granary.execution.index.IndexServer;
 import granary.execution.ledger.BlockExecution;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.PackedTransactions;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.ClientRequestHandler;
 import granary.execution.supply.ExecutionQueue;
@@ -156,6 +157,9 @@ final class Replica {
         if (!current.run.isDone()) {
             current.run.advance(node.tuning.sliceTransactions());
             yieldTurn();
+            if (current.run.isDone()) {
+                onApplied(current.block);
+            }
         }
         if (current.run.isDone() && isConfirmed(current.block.header())) {
             running = null;
@@ -163,6 +167,17 @@ final class Replica {
             yieldTurn();
             finish(current.block, ledger.finish(current.run));
         }
+    }
+
+    /** Backpressure bounds the work that waits, so the orderers hear of progress without the wait for echoes. */
+    private void onApplied(ReadyBlock block) {
+        node.reports.ran(block.header().height(), block.weight());
+        host.monitor()
+                .count(
+                        "transactions_applied",
+                        block.batches().stream()
+                                .mapToLong(PackedTransactions::count)
+                                .sum());
     }
 
     private void yieldTurn() {
@@ -217,7 +232,6 @@ final class Replica {
         updateTipTracker();
         clients.ran(block, source.finalization() != null);
         stateSyncServer.ran(block);
-        node.reports.ran(block.height(), source.weight());
         checkpointer.ran(block, source.finalization());
         host.monitor().count("results", block.record().results());
         if (!source.batches().isEmpty()) {

@@ -86,7 +86,7 @@ class SilentSourcesTest {
                     .filter(orderer -> hasRequestOf(executor, orderer))
                     .map(ScriptedMachine::process)
                     .toList();
-            assertThat(sources).hasSize(2);
+            assertThat(sources).hasSize(4);
             world.links()
                     .drop(envelope -> envelope.carries(Blocks.class)
                             && envelope.to().equals(executor)

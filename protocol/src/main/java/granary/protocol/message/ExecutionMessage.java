@@ -43,7 +43,7 @@ public sealed interface ExecutionMessage extends Message {
         }
     }
 
-    /** Tells the orderers the height that the sender has attested, for backpressure. */
+    /** Tells the orderers the height that the sender has applied, for backpressure. */
     record Progress(long height) implements ExecutionMessage {}
 
     /**

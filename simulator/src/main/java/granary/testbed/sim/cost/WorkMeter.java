@@ -5,12 +5,13 @@ import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Genesis;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up the cost of the job that is running. Work outside any job, such as a checker's, is free. */
 public final class WorkMeter {
-    /** The figure in which an executor counts the transactions that it has applied. */
-    private static final String APPLIED = "results";
+    /** An executor counts a transaction when it applies it, and again when it ends the block. Each takes half the time. */
+    private static final Set<String> APPLIED = Set.of("transactions_applied", "results");
 
     private final Costs costs;
     private final int weight;
@@ -47,8 +48,8 @@ public final class WorkMeter {
     }
 
     public void counted(String figure, long amount) {
-        if (figure.equals(APPLIED)) {
-            charge(amount * weight * costs.applyNanos());
+        if (APPLIED.contains(figure)) {
+            charge(amount * weight * costs.applyNanos() / 2);
         }
     }
 
