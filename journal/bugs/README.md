@@ -274,6 +274,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B682](B682-advice-names-another-months-run.md) | After a restore, `pay` advised another month's run for a half-paid file | fixed |
 | [B683](B683-one-run-advised-among-several.md) | `pay` still chose one run where several had paid rows of a file | fixed |
 | [B684](B684-two-gaps-in-the-list-of-runs.md) | `pay`'s list of runs was cut short, and rows that are alike hid a run from it | fixed |
+| [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 
 ## What the fixes cost together
 

@@ -231,6 +231,9 @@ final class ChunkFetcher {
         source.requests--;
         source.restUntilMillis = Math.max(source.restUntilMillis, host.clock().steadyMillis() + restMillis);
         request.job.asked.remove(source);
+        // The next peer is asked at once, or each refusal would cost a second while a silent peer is also being
+        // awaited.
+        request.job.askedMillis = host.clock().steadyMillis() - HEDGE_MILLIS;
     }
 
     private void dispatch() {

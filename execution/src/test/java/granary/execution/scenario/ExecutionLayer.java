@@ -15,6 +15,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
@@ -50,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 final class ExecutionLayer implements Observer {
     static final long BLOCK_MILLIS = 200;
     static final long WINDOW_MILLIS = TestGenesis.SHORT_TIMING.idWindowMillis();
+
+    static final ChunkQuery NOT_HELD = new ChunkQuery.Records(1L << 40, 1L << 40);
 
     final SimWorld world;
     final ChainWithStorage chain;
@@ -198,13 +201,25 @@ final class ExecutionLayer implements Observer {
         world.runUntil(() -> node.status().state() == state);
     }
 
-    /** Cuts the ledgers on one side off from those processes. Their block logs go on, so the others can still save. */
+    /**
+     * Cuts the ledgers on one side off from those processes. Their block logs go on, so the others can still save. A request
+     * for a chunk is refused at once, since a peer whose link is down would not be waited for either.
+     */
     SimNetwork.Rule partLedgers(List<SimNode> side, List<? extends SimProcess> others) {
-        return world.links()
-                .drop(envelope -> !envelope.carries(ExecutionMessage.Echoed.class)
-                        && !envelope.carries(ChainMessage.class)
-                        && ((side.contains(envelope.from()) && others.contains(envelope.to()))
-                                || (side.contains(envelope.to()) && others.contains(envelope.from()))));
+        return world.links().rewrite(envelope -> {
+            boolean crosses = (side.contains(envelope.from()) && others.contains(envelope.to()))
+                    || (side.contains(envelope.to()) && others.contains(envelope.from()));
+            return crosses ? acrossTheCut(envelope.message()) : envelope.message();
+        });
+    }
+
+    private static @Nullable Message acrossTheCut(Message message) {
+        return switch (message) {
+            case ExecutionMessage.Echoed _, ChainMessage _ -> message;
+            case ExecutionMessage.ChunkRequest asked -> new ExecutionMessage.ChunkRequest(asked.request(), NOT_HELD);
+            case ExecutionMessage.Chunk chunk -> ExecutionMessage.Chunk.refusal(chunk.request());
+            default -> null;
+        };
     }
 
     SimNetwork.Rule isolateLedgers(List<SimNode> side) {
