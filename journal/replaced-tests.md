@@ -1044,7 +1044,7 @@ With [the echo](echo.md), saving needs nine executors, and only confirmed blocks
 
 | Was | Is |
 |---|---|
-| `ReplayTurnsTest` and `TwoSnapshotsTest` cut eight executors off, and let five go on | The same cuts let echoes and blocks through, and turn requests for chunks into refusals, as quick as a link that is down. The ledgers fall behind as before |
+| `ReplayTurnsTest` and `TwoSnapshotsTest` cut eight executors off, and let five go on | The same cuts let echoes and blocks through, and turn requests for chunks into refusals, as quick as a link that is down. The ledgers fall behind as before. `TwoSnapshotsTest` also withholds pieces until each snapshot is adopted |
 | `AttestationTest.fourExecutorsRunOn…` crashed nine | It crashes one and cuts off the ledgers of eight, with the same assertions. `EchoTest.eightFinishNothing…` has real crashes |
 | `IndexRepairTest.theIndexerSignsCurrentBlocks…` crashed two of four | One is crashed, and one neither attests nor answers, so every seal still needs the indexer |
 | Two of `ExecutionTakenOverTest` had five liars that echo nothing | They echo. A new case shows that they can stop the ledger otherwise |

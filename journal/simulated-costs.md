@@ -30,7 +30,7 @@ At an orderer the storage nodes' links share one turn, as in the runtime. They r
 | Checking together | 250 µs, and 11 µs each | measured there, with AVX2 |
 | Checking a piece | 0.75 ns a byte | [measured](executor-cost.md) |
 | Coding or decoding a batch, with its hashes | 5 ns a byte | measured there for decoding: 2.4 µs a transfer |
-| Applying a transfer and answering its watch | 6 µs | measured there, on the applying thread |
+| Applying a transfer and answering its watch | 6 µs | measured there, on the applying thread. [Half comes before the echoes](echo.md#what-it-costs) |
 | A client's transfer, without signatures | 30 µs | fitted to the clients' cores in [the batch comparison](batch-size.md) |
 | A write | 100 µs, and 1 ns a byte | estimated from the disk thread's 15% of a storage node |
 | A sync | 1 to 4 ms more, in groups | the simulator's usual; [2 to 3 were measured](before-the-lanes.md#on-separate-machines) |

@@ -213,7 +213,7 @@ public final class EchoedChain {
         relay.tick();
         server.serveParked();
         step();
-        status.tick();
+        status.update();
     }
 
     /** A peer's word that a block exists makes the follower ask more orderers for it soon. */
@@ -259,6 +259,7 @@ public final class EchoedChain {
         backfill.onSynced();
         server.serveParked();
         step();
+        status.update();
     }
 
     /** Applies every rule whose conditions may have changed. */

@@ -55,7 +55,7 @@ public final class LogStatus {
                 faulty && ledger.state() == State.READY ? State.REFILLING : ledger.state(), height, detail);
     }
 
-    void tick() {
+    void update() {
         if (confirmedHeight != log.confirmedHeight()) {
             confirmedHeight = log.confirmedHeight();
             confirmedMillis = host.clock().steadyMillis();

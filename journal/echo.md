@@ -1,0 +1,74 @@
+# The echo
+
+## The problem
+
+Executors believed any finalization, and only orderers kept blocks. So eleven bad orderers could get two conflicting transfers saved with
+every executor honest, since five and five fit in thirteen ([B75](bugs/B75-machine-snapshot.md)). Lost orderers took the chain with them. And a recovery could
+take back blocks that executors had attested or indexed, which needed five special cases and still left
+[B676](bugs/B676-given-up-blocks-in-the-index.md) and [B680](bugs/B680-an-attestation-of-a-given-up-block.md) open.
+
+[The architecture](../docs/architecture.md#execution) has the rules that were built.
+
+## The options
+
+Only the chosen design was built. The others were judged on paper.
+
+| Option | Verdict |
+|---|---|
+| Sync before attesting, and nothing more | No. Five and five still fit in thirteen, and a seal may have one honest signer, so a recovery would need all thirteen logs |
+| A seal of nine attestations | No. It needs no further message, but every old receipt and verifier has five. The loser's blocks would still be attested and indexed. And saving would wait for nine *ledgers*, so one snapshot could stop it for minutes |
+| Nine unsigned echoes before finishing | **Chosen.** No client changes, and a log is back seconds after a restart |
+| Echo first, and apply afterwards | No. It needs no way to drop a block, but fetching and applying would no longer overlap the echo |
+| Also end the block, with its hashing, before the echoes | Not now. It would hide 3.4 µs more for each transfer, but reads, snapshots and checkpoints all take the register for finished |
+| Write the mark after the echo, or beside the sync | No. Either saves one sync. With the first, a copy that lacks the last echo can pass for the disk. With the second, a loss of power looks like a restore, at many executors at once |
+
+## Where it departs from the proposal
+
+- **A log may restart from any confirmed block, also a lower one that conflicts with it.** So a losing side joins the winner on a chain that
+  stands still. Take two conflicting confirmed blocks, with the least sum of times of confirmation. An honest executor echoed both, so it left the
+  first for a block that had been confirmed before the second. That is an earlier pair.
+- **An echo carries the header,** not the height and digest. A log can then restart from it with no further request.
+- **Only a block with its own finalization is echoed,** because ordering can start again only from one.
+- **A block is logged before its time check, and only echoed after.** Peers' echoes are matched by digest. Counting their heights, as the old
+  check did, would let a block from the future ride on the echoes of another branch. A tail that was never echoed gives way to any rival.
+- **A lost log does not wait for the orderers' tip.** It echoes at once, and jumps if the tip is far.
+- **Having block 0 does not end a loss.** Forking orderers could show each wiped executor a short chain, and an operator who wipes them in turn would
+  then undo a confirmed block. The loss ends only once nine echoes since the start confirm the log. One of them is from an honest executor that remembers.
+- **Ledgers read only the log,** the background replay too. No header walk is needed, and no fork can reach a gap in the archive. A replay waits for the log's gap to be filled.
+- **A jump deletes no echoed block.** The backfill looks on its own disk first.
+
+At the first upgrade the log begins at the checkpoint. Blocks that 0.2.0 ran above it rest on ordering alone until they are echoed.
+
+## What it costs
+
+`./granary sim --load N --links RTT:1000` at 31/60/13, in simulated time, against 9fc37213. Syncs take 1 to 4 ms. Runs last 15 or 20 s, with seed 1 unless there are three.
+Loads over 5,000 use `--weight`, and runs with no round trip have links of 10 Gbit/s. Each cell has the median and the worst p99, in ms.
+
+| Transfers a second | Round trip | Before | First build | Final | Median's growth |
+|---:|---|---|---|---|---:|
+| 5,000 | 0 | 175, 233 | 181, 237 | 180, 237 | 5 |
+| 50,000 | 0 | 205, 264 | 213, 295 | 210, 269 | 5 |
+| 5,000, three seeds | 40 ms | 314 to 315, 372 | 340, 398 | 338, 396 | 23 to 24 |
+| 5,000 | 40 ms between four sites | 285, 350 | 316, 381 | 309, 374 | 24 |
+| 15,000 | 40 ms | 322, 378 | | 345, 404 | 23 |
+| 40,000 | 40 ms | 343, 401 | | 366, 425 | 23 |
+| 50,000 | 40 ms | 355, 413 | 393, 456 | 387, 451 | **32** |
+| 100,000, an overload | 40 ms | 6,349, 11,578 | 6,274, 11,407 | 6,337, 11,535 | none |
+
+The floor is one message and two syncs, less the work that overlaps them. So the target of 25 ms holds up to round trips of about 40 ms, and up to the
+bursts that the ledger is meant for. It is missed at 50,000 a second, for a reason that was not found. Executors use about 5% more processor at 5,000 a second.
+
+Three changes lie between the two builds.
+
+| Change | Gain by itself |
+|---|---|
+| Ask four orderers for each block, not two, since the ninth executor now sets the pace | 5 ms between sites, and none on even links. Orderers send 16% more |
+| Report progress when a block is applied, not when it is finished | 2 ms at 50,000. The guess that back-pressure caused the excess there was wrong |
+| The simulator charges half of a block's work before its echoes | About 2 ms at 5,000. **This is a change of the model, not of the product.** It had charged all work at the block's end, and so showed no overlap. In `LedgerCost zipf`, applying took 3.37 µs of thread time for each transfer, and ending the block 3.39 |
+
+The log takes as much disk as an orderer's chain. `HeapRequirement` was not raised for the log's buffers, and the trial of all bounds was not run again.
+
+## What was tried on real processes
+
+A 4/4/4 ledger of 9fc37213 had two executors stopped at different heights, and then all nodes. The new build opened it, saved a transfer, and its audit compared 431 roots.
+Then all four executors' data was deleted, and saving resumed unaided.
