@@ -4,7 +4,7 @@
 
 Executors believed any finalization, and only orderers kept blocks. So eleven bad orderers could get two conflicting transfers saved with
 every executor honest, since five and five fit in thirteen ([B75](bugs/B75-machine-snapshot.md)). Lost orderers took the chain with them. And a recovery could
-take back blocks that executors had attested or indexed, which needed five special cases and still left
+take back blocks that executors had attested or indexed, which needed several special cases and still left
 [B676](bugs/B676-given-up-blocks-in-the-index.md) and [B680](bugs/B680-an-attestation-of-a-given-up-block.md) open.
 
 [The architecture](../docs/architecture.md#execution) has the rules that were built.

@@ -38,7 +38,6 @@ import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,6 +80,7 @@ public final class ExecutionNode implements NodeMachine {
     private final ExecutionReporter reports;
     private final VoidBatchReporter voidBatches;
     private final EarlyWatches earlyWatches;
+    private final LedgerStatus ledgerStatus;
 
     /** The replica is null while a ledger is being loaded, and once the node has halted. */
     private @Nullable Replica replica;
@@ -127,6 +127,7 @@ public final class ExecutionNode implements NodeMachine {
         replicaContext = new Replica.Context(
                 identity, host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
         earlyWatches = new EarlyWatches(genesis);
+        ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
 
     @Override
@@ -177,44 +178,7 @@ public final class ExecutionNode implements NodeMachine {
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
-        return chain.status().amend(statusOfLedger());
-    }
-
-    private NodeStatus statusOfLedger() {
-        if (replica == null) {
-            return new NodeStatus(NodeStatus.State.CATCHING_UP, lastHeight, "loading its register and id window");
-        }
-        long height = replica.height();
-        if (!replica.isAtTip()) {
-            return new NodeStatus(
-                    NodeStatus.State.CATCHING_UP,
-                    height,
-                    stateSyncClient.describeSnapshot().orElse(describeReplay(height)));
-        }
-        return archive.gap().isClosed()
-                ? new NodeStatus(NodeStatus.State.READY, height, describeIndex())
-                : new NodeStatus(
-                        NodeStatus.State.REFILLING,
-                        height,
-                        "lacks the results of " + archive.gaps().blocks() + " older blocks" + describeRepair());
-    }
-
-    /** A hole in the index does not count as a fault of the layer, so the node is still ready. */
-    private String describeIndex() {
-        long missing = index.held().missing();
-        return missing == 0 ? "" : "its index lacks the entries of " + missing + " older blocks" + describeRepair();
-    }
-
-    private String describeRepair() {
-        OptionalLong replayed = repair.replayHeight();
-        return replayed.isPresent() ? ", and it has replayed " + replayed.getAsLong() + " blocks for them" : "";
-    }
-
-    private String describeReplay(long height) {
-        long tipHeight = follower.tip().height();
-        return tipHeight > height
-                ? "running blocks up to height " + tipHeight
-                : "waiting to hear the tip from a quorum of orderers";
+        return chain.status().amend(ledgerStatus.of(replica, lastHeight));
     }
 
     private void fromClient(ClientId client, Message message) {
