@@ -1086,3 +1086,18 @@ Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than 
 ## Seeds side by side
 
 `HeavyMemberTest` and `BurstBeforeTenLeadersTest` looped over seeds 1 to 4, and now have one case for each, with the same load and bound. Four cases share a heap of 12 GiB, where one had 3 GiB. No second reader has checked this yet.
+## Tests that five live executors, or a given-up attestation, made possible
+
+With [the echo](echo.md), saving needs nine executors, and only confirmed blocks are finished. No seed, load or deadline changed. None of these has had its second reader yet.
+
+| Was | Is |
+|---|---|
+| `ReplayTurnsTest` and `TwoSnapshotsTest` cut eight executors off, and let five go on | The same cuts let echoes and blocks through, and turn requests for chunks into refusals, as quick as a link that is down. The ledgers fall behind as before. `TwoSnapshotsTest` also withholds pieces until each snapshot is adopted |
+| `AttestationTest.fourExecutorsRunOn…` crashed nine | It crashes one and cuts off the ledgers of eight, with the same assertions. `EchoTest.eightFinishNothing…` has real crashes |
+| `IndexRepairTest.theIndexerSignsCurrentBlocks…` crashed two of four | One is crashed, and one neither attests nor answers, so every seal still needs the indexer |
+| Two of `ExecutionTakenOverTest` had five liars that echo nothing | They echo. A new case shows that they can stop the ledger otherwise |
+| `IndexerRecoveryTest` kept block 1 from a replay, and demanded that no block was replayed | A replay now reads its own log, so the first batch is kept from it, and no block with an entry may be replayed |
+| `GivenUpCheckpointTest`, `GivenUpAttestationTest` and `AttestationTest.anAttestationAboveTheBlockNamedInASurvey…` began with a given-up block that had been attested | `ForkTest.aDiskWithGivenUpBlocks…` has one executor alone log and apply such blocks, and demands more than a halt: true roots, the whole feed and no evidence against it. `BlockLogTest.aCheckpointAtTheTip…` has only moved, to thirteen executors |
+| Those tests took the disk of another network's run, which now stands for five faulty executors | `ForkTest.anExecutorThatHasFinishedAnotherChainHalts` demands the halt, and no answer to a read. It no longer demands that the node hides what it attested |
+| `SilentSourcesTest` silenced the two orderers that an executor asks | It asks four, and all four are silenced |
+| `CatchUpTest.answerThatIsTooLong…` demanded that two parts arrive in order, which links do not promise | It sorts them by their numbers first |
