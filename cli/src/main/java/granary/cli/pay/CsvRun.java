@@ -16,6 +16,7 @@ import granary.cli.terminal.ProgressPrinter;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.RouteFile;
 import granary.client.trade.ProofBundle;
+import granary.client.trade.TradeException;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.SetupException;
 import java.io.IOException;
@@ -101,14 +102,22 @@ final class CsvRun {
         }
         common.sending().beginSending();
         var progress = new ProgressPrinter(common, rows - before.owed().size(), rows);
-        RunTally after = run.pay(look, source, signer::sign, uses -> {
-            session.rememberOrWarn(session.client().floor(), common::progress);
-            progress.advance(uses.size());
-        });
-        if (!before.isFinal()) {
-            progress.end();
+        try {
+            RunTally after = run.pay(look, source, signer::sign, uses -> {
+                session.rememberOrWarn(session.client().floor(), common::progress);
+                progress.advance(uses.size());
+            });
+            if (!before.isFinal()) {
+                progress.end();
+            }
+            return after;
+        } catch (TradeException e) {
+            if (e.reason() != TradeException.Reason.UNANSWERED || signer.hasSigned() || before.isFinal()) {
+                throw e;
+            }
+            // The ledger fell silent before the first row, so the report still says how the file stands.
+            return before;
         }
-        return after;
     }
 
     /** A row that was edited after it was paid would otherwise look new, and be paid again. */

@@ -20,6 +20,7 @@ final class RowSigner {
     private final PaymentRouter router;
     private final Map<Payment, RowValidator.ValidatedRow> rows = new HashMap<>();
     private final Map<Long, List<Signer>> signersByPayer = new HashMap<>();
+    private volatile boolean hasSigned;
 
     RowSigner(Genesis genesis, PaymentRouter router, List<RowValidator.ValidatedRow> validated) {
         this.genesis = genesis;
@@ -30,7 +31,12 @@ final class RowSigner {
         }
     }
 
+    boolean hasSigned() {
+        return hasSigned;
+    }
+
     List<Transaction> sign(List<FileRun.Order> orders) {
+        hasSigned = true;
         List<TransactionBody> bodies = orders.stream().map(this::body).toList();
         try {
             return router.sign(bodies, body -> Objects.requireNonNull(signersByPayer.get(body.origin())));
