@@ -71,8 +71,8 @@ record RunReport(String run, List<PaymentRow> rows, RunTally tally, int settledB
             lines.add("The run %s was cancelled, so it will never pay the other %,d."
                     .formatted(run, rows.size() - tally.settled()));
         } else if (!tally.isFinal()) {
-            lines.add("%,d of run %s are %s. Run this again: nobody is paid twice.%n%s"
-                    .formatted(tally.owed().size(), run, stateOfOwed(), advice));
+            lines.add("In run %s, %,d are %s. Run this again: nobody is paid twice.%n%s"
+                    .formatted(run, tally.owed().size(), stateOfOwed(), advice));
         }
         return String.join("\n", lines);
     }
