@@ -229,7 +229,7 @@ public final class Granary extends BaseCommand {
 
     /** Reports a foreseen error in one sentence. Any other gets a stack trace, and its outcome counts as unknown. */
     private static int failed(Exception problem, CommandLine command, ParseResult parsed) {
-        // A journal reads some of its files only when it needs them, and an earlier try may have paid.
+        // An old journal reads some of its files only when it needs them, and an earlier try may have paid.
         boolean ofDisk = problem instanceof DiskDamagedException;
         if (!(ofDisk
                 || problem instanceof SetupException
@@ -240,7 +240,7 @@ public final class Granary extends BaseCommand {
             return ExitCode.UNKNOWN;
         }
         String error = ofDisk
-                ? "data in this command's folder is damaged: %s. If it is a journal, restore any copy of it, as docs/gateway.md says"
+                ? "data in this command's folder is damaged: %s. If it is a journal of release 0.2, restore any copy of it, or move it away"
                         .formatted(problem.getMessage())
                 : String.valueOf(problem.getMessage());
         command.getErr().println("granary: " + error);

@@ -11,12 +11,15 @@ import granary.backoffice.runs.RunStoppedException;
 import granary.backoffice.runs.RunTally;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
+import granary.cli.terminal.ExitCode;
 import granary.client.sign.SharedSigning;
 import granary.protocol.codec.Bytes;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,7 +162,7 @@ abstract class RacingRuns {
     }
 
     @Test
-    void aRefusalIsFinalInEveryProcessUntilItIsRetriedAndTwoRetriesPayOnce() {
+    void aRefusalIsFinalInEveryProcessUntilItIsRetriedAndTwoRetriesPayOnce() throws IOException {
         List<Payment> rows = List.of(row(210, 211, 5), row(210, 212, 5));
         Optional<String> name = Optional.of("frost");
         pay(first.of(rows, name, false), () -> granary.run("account freeze 211").done());
@@ -168,6 +171,13 @@ abstract class RacingRuns {
         second.catchUp();
         assertThat(pay(second.of(rows, name, false)).settled()).isEqualTo(1);
         assertThat(second.status("frost").refused()).isEqualTo(1);
+        Files.writeString(
+                granary.dir().resolve("frost.csv"), "from,to,amount,asset\n210,211,5,UNIT@0\n210,212,5,UNIT@0");
+        assertThat(granary.run("pay ~/frost.csv --run frost")
+                        .json(ExitCode.REFUSED)
+                        .get("refused")
+                        .toString())
+                .isEqualTo("[{\"line\":2,\"outcome\":\"refused:account-frozen\"}]");
         RunTally retried = pay(first.of(rows, name, true), () -> pay(second.of(rows, name, true)));
 
         assertThat(retried.settled()).isEqualTo(2);

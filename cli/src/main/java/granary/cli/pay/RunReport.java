@@ -120,6 +120,6 @@ record RunReport(String run, List<PaymentRow> rows, RunTally tally, int settledB
     }
 
     private static String nameOf(RowOutcome saved) {
-        return (saved.isSettled() ? "" : "refused:") + saved.outcome();
+        return saved.outcome().toString();
     }
 }
