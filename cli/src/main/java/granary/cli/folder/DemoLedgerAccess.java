@@ -38,6 +38,11 @@ public record DemoLedgerAccess(LocalNetwork network) implements LedgerAccess {
     }
 
     @Override
+    public boolean isOwnMember(int member) {
+        return true;
+    }
+
+    @Override
     public int defaultMember() {
         return NetworkPlan.MEMBERS - 1;
     }

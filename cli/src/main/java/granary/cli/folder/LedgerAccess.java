@@ -49,6 +49,9 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
     /** Returns whether this folder's owner runs and monitors the node. */
     boolean isOwn(NodeId node);
 
+    /** Returns whether this folder's owner is that member, as it is every member of a local network. */
+    boolean isOwnMember(int member);
+
     List<NodeReport> status();
 
     @Override

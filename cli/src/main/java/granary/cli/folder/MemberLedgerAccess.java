@@ -59,6 +59,11 @@ final class MemberLedgerAccess implements LedgerAccess {
     }
 
     @Override
+    public boolean isOwnMember(int member) {
+        return member == self;
+    }
+
+    @Override
     public int defaultMember() {
         return self;
     }

@@ -62,7 +62,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
             common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
                     .orElse("No executor shows a fresh seal. Replaying up to the tip of the chain all the same"));
             try {
-                return report(replay(ledger, seal, timeout), seal, ledger.defaultMember());
+                return report(replay(ledger, seal, timeout), seal, ledger);
             } catch (TimeoutException e) {
                 String problem = "the audit " + e.getMessage();
                 common.print(Map.of("error", problem), "unknown: " + problem + ".\n" + ClientSession.advice(ledger));
@@ -91,8 +91,8 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
     }
 
     /** Any member can use its own key twice on purpose, so only the auditor's own keys can fail its audit. */
-    private int report(Audit.Report report, Optional<Seal> seal, int member) {
-        boolean ownKeyReused = report.keys().byMember().containsKey(member);
+    private int report(Audit.Report report, Optional<Seal> seal, LedgerAccess ledger) {
+        boolean ownKeyReused = report.keys().byMember().keySet().stream().anyMatch(ledger::isOwnMember);
         boolean agrees = seal.map(Seal::attestation).equals(Optional.of(report.last()));
         boolean differs =
                 (seal.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
@@ -133,7 +133,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
                                 ? "That is the root which the executors sealed."
                                 : "The executors sealed ANOTHER root.");
         report.executors().forEach(tally -> lines.add("  %-13s %s".formatted(tally.executor(), inWords(tally))));
-        lines.add("Of %,d uses of payment keys, %,d were of a key that had been used before."
+        lines.add("Uses of payment keys: %,d. Uses of a key that had been used before: %,d."
                 .formatted(report.keys().keys(), report.keys().reuses()));
         report.keys()
                 .listed()

@@ -18,7 +18,7 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
             case 3 -> new OfHold(HoldId.read(in));
             case 4 -> new OfBook(in.u16());
             case 5 -> new OfCatalogue(in.u16());
-            case 6 -> OfKeyLog.readAfterKind(in);
+            case 6 -> new OfKeyLog(in.u16(), KeyLog.read(in));
             default -> throw new MalformedException("unknown kind of record");
         };
     }
@@ -72,10 +72,6 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
     record OfKeyLog(int member, KeyLog log) implements RecordKey {
         public static OfKeyLog read(LayoutReader in) {
             MalformedException.require(in.u8() == 6, "that is no key log");
-            return readAfterKind(in);
-        }
-
-        private static OfKeyLog readAfterKind(LayoutReader in) {
             return new OfKeyLog(in.u16(), KeyLog.read(in));
         }
 
