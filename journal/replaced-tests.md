@@ -1082,7 +1082,7 @@ No second reader has checked these yet.
 | The half of `whatExpiredOrWasRefusedStays...` about `AB03` | `BankFileEnquiriesIT`: a pending file is finished or cancelled elsewhere, and a rejection outlasts its cause |
 | `AM04` for an IBAN's next holder that reuses an id by number | `DU04`, which is stricter |
 
-Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than a caller may. In the other, the load could end before the IBAN's new holder had paid, which its last check demands. The load now goes on until it has.
+Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than a caller may. The other looked in the statement for the number of the IBAN's new holder, which is shown by that IBAN. We first blamed a load that ended too soon, so it now also goes on until that holder has paid.
 ## Seeds side by side
 
 `HeavyMemberTest` and `BurstBeforeTenLeadersTest` looped over seeds 1 to 4, and now have one case for each, with the same load and bound. Four cases share a heap of 12 GiB, where one had 3 GiB. No second reader has checked this yet.

@@ -241,9 +241,9 @@ class BankFileReplicasIT extends ReplicasFixture {
         assertThat(paid.stream().map(settledBy::get)).containsExactlyElementsOf(transactions);
 
         assertThat(answers.keySet()).containsAll(files);
-        assertThat(Set.copyOf(statement.all("//DbtrAcct/Id/Othr/Id")))
-                .contains(Long.toString(debtor))
-                .hasSize(2);
+        // The statement names the successor by the IBAN that it has by now.
+        assertThat(statement.all("//DbtrAcct/Id/Othr/Id | //DbtrAcct/Id/IBAN"))
+                .containsOnly(Long.toString(debtor), IBAN);
         assertThat(unanswered).hasPositiveValue();
     }
 
