@@ -116,8 +116,8 @@ class DiskFaults:
         with self.claim(dice.choice([self.victims(dice), self.victims(dice), ["gateway"], self.committees.of[dice.choice(LAYERS)]])) as victims:
             for process in victims:
                 process.stop()
-            stores = {process: process.home / ("journal/db" if process.name == "gateway" else "data/db") for process in victims}
-            self.log("torn tail", [process for process, store in stores.items() if disks.tear_tail(store, dice)])
+            stores = [(process, store) for process in victims for pattern in ("data/db", "keys/*/") for store in process.home.glob(pattern)]
+            self.log("torn tail", [process for process, store in stores if disks.tear_tail(store, dice)])
             for process in victims:
                 process.start()
 

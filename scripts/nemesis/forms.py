@@ -15,7 +15,7 @@ STREAMED_MEMBERS = (7, 8)
 FIELDS = {"transfer": "from to amount", "place-hold": "from to amount poster releaser expires", "post-hold": "hold amount",
           "release-hold": "hold", "set-status": "account status", "issue": "to amount", "redeem": "from amount",
           "open-account": "account keys", "rekey": "account keys"}
-FILE_OUTCOMES = {"ACSC": "settled", "PDNG": "unknown", "AB03": "expired", "AM05": "paid-elsewhere",
+FILE_OUTCOMES = {"ACSC": "settled", "PDNG": "unknown", "DS02": "cancelled", "AM05": "paid-elsewhere",
                  "AM04": "refused:insufficient-funds", "AC06": "refused:account-frozen"}
 
 
@@ -57,7 +57,7 @@ def transfer_json(ref, operations):
 
 
 def result_of(ref, shown):
-    return Result(ref, shown["outcome"], shown["id"], int(shown["origin"]), shown["body_hash"], shown.get("height"),
+    return Result(ref, shown["outcome"], shown.get("id"), int(shown["origin"]) if "origin" in shown else None, shown.get("body_hash"), shown.get("height"),
                   shown.get("position"), millis(shown["time"]) if "time" in shown else None, "displaced" in shown)
 
 

@@ -10,16 +10,13 @@ def judge_stories(events, check):
         check(step["check"], step["got"] in step["lawful"], step["story"], f"'{step['what']}' got", step["got"], "and not", *step["lawful"], step["evidence"])
     for bound in events["bound"]:
         check(bound["check"], bound["measured"] <= bound["most"], bound["story"], f"{bound['what']}:", bound["measured"], "and not at most", bound["most"], bound["evidence"])
-    for retries in events["retries"]:
-        if retries["was_old"] and not retries.get("cut_short"):
-            check("goes-on", retries["ended"], retries)
     if not events["story-feed"]:
         return
     runs, of_account = defaultdict(Counter), defaultdict(list)
     for entry in (entry for page in events["story-feed"] for entry in page["entries"]):
         runs[entry.ref][entry.id] += 1
         of_account[entry.account].append((entry.kind, entry.amount))
-    harms = {event["story"]: event["harm"] for event in events["journal"]}
+    harms = {event["story"]: event["harm"] for event in events["harm"]}
     for claim in events["claim"]:
         for ref in claim["refs"]:
             ran = runs.get(ref, {})

@@ -6,7 +6,7 @@ import time
 import traceback
 
 from record import STORY_MEMBERS, entry_of
-from stories import STORIES, TELLERS
+from stories import STORIES
 from stories.story import COMMANDS_AT_ONCE, MONEY, Abandoned, Story, money
 
 
@@ -20,7 +20,7 @@ class Storytellers:
         Story("assets", self.callers, self.dice, self.commands).arrange(
             *({"type": "define-asset", "asset": money(member), "issuer": member, "scale": 0, "currency": MONEY} for member in STORY_MEMBERS))
         self.threads = [threading.Thread(target=self.repeat, args=[tell, random.Random(self.dice.random())], name=tell.__name__, daemon=True)
-                        for tell in self.stories for _ in range(TELLERS.get(tell, 1))]
+                        for tell in self.stories]
         for thread in self.threads:
             thread.start()
 
@@ -49,10 +49,8 @@ class Storytellers:
 
     def recall(self):
         """Gives the stories that are under way, which must now end. Later ones do not take their turns to run commands."""
-        self.commands, stories = threading.Semaphore(COMMANDS_AT_ONCE), self.unfinished()
-        for story in stories:
-            story.recalled_at = time.time()
-        return stories
+        self.commands = threading.Semaphore(COMMANDS_AT_ONCE)
+        return self.unfinished()
 
     def close(self):
         for story in list(self.newest.values()):

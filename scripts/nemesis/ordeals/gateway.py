@@ -25,7 +25,7 @@ STALLED_BODIES = (("transfers/bulk", 8, 4 * MIB), ("drafts/sign", 16, MIB), ("dr
 
 
 def crowded_lookups(story):
-    """The payments go through another gateway, so their outcomes are not in this one's journal. A payee is always in that position."""
+    """The payments go through another gateway, so their outcomes are not in this one's cache. A payee is always in that position."""
     payer = Payer(story, "others-are-served")
     office = payer.office(MEMBER)
     reader = token(office, "customer", "--accounts", payer.payee)

@@ -5,7 +5,7 @@ import json
 import threading
 
 from record import MEMBERS, iso, now_millis
-from .journals import payment_file, run_and_claim
+from .restores import payment_file, run_and_claim
 from .story import Abandoned, money, transfer
 
 PAYERS_BANK, PAYEES_BANK, EXCHANGE = 40, 42, 44
@@ -58,7 +58,7 @@ def route(story):
     file, refs = payment_file(story, payer, payee, dice.choice([5, 400]))
 
     def pay(kill_after):
-        return run_and_claim(story, "route-pays-both-legs", office, refs, "by a route", "pay", file, "--run", "routed", kill_after=kill_after, entries=4)
+        return run_and_claim(story, "route-pays-both-legs", office, refs, "by a route", "pay", file, "--run", story.name, kill_after=kill_after, entries=4)
 
     for _ in range(2):
         crash = threading.Timer(dice.uniform(1, 5), owner.stop)

@@ -3,22 +3,16 @@
 import http.client
 import itertools
 import json
-import re
 import shutil
 import signal
 import socket
 import subprocess
-import time
 
 from network import write_key
 from ports import reserved_port
-from record import MEMBERS, SPARE_KEY_ACCOUNTS, millis
+from record import MEMBERS, SPARE_KEY_ACCOUNTS
 
 MONEY = "SIDE"
-# The documents' five minutes and five seconds, a second by which ledger time may be ahead, and one for rounding.
-LONGEST_RECOVERY_SECONDS = 307
-# What a caller has beside the wait that its restored journal names: for the journal to name it, and for the answers after it.
-BESIDE_RECOVERY_SECONDS = 135
 NUMBERS = itertools.count()
 SERIALS = itertools.count(1000)
 # Each command is a JVM, and too many at once would starve the nodes.
@@ -45,7 +39,7 @@ class Story:
     def __init__(self, title, callers, dice, commands):
         self.title, self.callers, self.dice, self.network, self.recorder = title, callers, dice, callers.network, callers.recorder
         self.name, self.offices, self.commands = f"{title}-{next(NUMBERS)}", [], commands
-        self.told_at, self.told_to_wait_until, self.recalled_at, self.is_let_go, self.has_ended = None, None, None, False, False
+        self.has_ended = False
         self.folder = self.network.out / "stories" / self.name
         self.folder.mkdir(parents=True)
 
@@ -54,20 +48,6 @@ class Story:
 
     def bound(self, check, what, measured, most, **evidence):
         self.recorder.note("bound", check=check, story=self.name, what=what, measured=measured, most=most, evidence=str(evidence)[:500])
-
-    def hear(self, answer):
-        """A restored journal names the time to try again once it has reached the ledger. Only the first time that it names counts."""
-        named = re.search(r"Try the same again after ([-0-9T:]+Z)", str(answer))
-        if named and not self.told_to_wait_until:
-            self.told_at, self.told_to_wait_until = time.time(), millis(named[1]) / 1000
-            self.bound("goes-on", "seconds for which a restored journal puts its caller off", self.told_to_wait_until - time.time(), LONGEST_RECOVERY_SECONDS)
-
-    def awaits_its_journal(self, healed):
-        """Only the wait that the journal named stops the clock, which has run since the ledger was healed."""
-        if not self.told_to_wait_until:
-            return False
-        named_wait = min(self.told_to_wait_until, self.told_at + LONGEST_RECOVERY_SECONDS) - max(self.told_at, healed)
-        return self.told_at < healed + BESIDE_RECOVERY_SECONDS and time.time() < healed + BESIDE_RECOVERY_SECONDS + max(0, named_wait)
 
     def claim(self, check, refs, told, what, sent=None, entries=2):
         """It was told `paid`, `unpaid` for good, `unsent` by the try that began at `sent`, or `unknown`."""

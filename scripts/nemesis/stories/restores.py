@@ -1,4 +1,4 @@
-"""Journals that are restored, damaged or unwritable. Any clear refusal is lawful afterwards, and a second payment is not."""
+"""Folders and caches that are restored, damaged or unwritable. Every request must still get its one final answer."""
 
 import os
 import shutil
@@ -10,34 +10,6 @@ from forms import new_id, pain_001, pain_002
 from .story import SERIALS, money, outcome_of
 
 ANOTHER_FILE = object()
-HARMLESS = ("nothing", "torn tail")
-# A restored journal may put off every retry until an id's window has closed. The end of the storms, and that of the run, wait only for those that are this far into it.
-WORTH_WAITING_SECONDS = 200
-DAMAGED_SECONDS = 30
-
-
-class Retries:
-    """How long a caller goes on after the harm. On an old copy of a journal, that is until it has its final answers."""
-
-    def __init__(self, story, was_old):
-        self.story, self.was_old, self.began, self.cut_short = story, was_old, time.time(), None
-
-    def go_on(self, pause):
-        story, callers, end = self.story, self.story.callers, time.time() + pause
-        while not callers.no_more.wait(min(pause, 10)):
-            story.is_let_go = bool(story.recalled_at) and not self.is_worth_waiting(story.recalled_at)
-            if time.time() >= end or story.recalled_at and not story.is_let_go:
-                return self.was_old or time.time() < self.began + DAMAGED_SECONDS
-        if self.cut_short is None:
-            self.cut_short = not self.is_worth_waiting(time.time())
-        return not self.cut_short and not callers.over.wait(min(pause, 10))
-
-    def is_worth_waiting(self, moment):
-        return self.was_old and moment >= self.began + WORTH_WAITING_SECONDS
-
-    def note(self, ended):
-        self.story.recorder.note("retries", story=self.story.name, was_old=self.was_old, ended=ended, cut_short=self.cut_short,
-                                 seconds=round(time.time() - self.began))
 
 
 def restore(copy, target):
@@ -78,7 +50,6 @@ class Sender:
         """Says whether the answer was final."""
         (path, body, key, refs), sent = request, time.time()
         status, answer = self.office.http(f"{path}?wait={wait}", body, None if key is ANOTHER_FILE else key)
-        self.story.hear(answer)
         if isinstance(answer, str):
             outcomes = [result.outcome for result in pain_002(answer)]
         else:
@@ -96,7 +67,7 @@ class Sender:
             self.story.patiently(lambda: self.send(request, when) or None)
 
 
-def go_back_in_time(story, check, make_requests, store):
+def go_back_in_time(story, check, make_requests, log):
     dice, sender = story.dice, Sender(story, check)
     office, copy = sender.office, story.folder / "copy"
     office.start()
@@ -115,7 +86,7 @@ def go_back_in_time(story, check, make_requests, store):
         later = make_requests(sender)
         sender.finish(later, "after the copy")
         requests += later
-        if dice.random() < 0.5:  # A start moves the journal's log into a table.
+        if dice.random() < 0.5:  # A start moves the cache's log into a table.
             office.stop()
             office.start()
     under_way = make_requests(sender)
@@ -127,40 +98,34 @@ def go_back_in_time(story, check, make_requests, store):
     shown = office.http(f"/v1/accounts/{sender.payer}")[1].get("height", 0)
     office.stop()
 
-    harm = dice.choice(["old folder", "old gateway", "old store", "damage", "damage", "missing store", *HARMLESS])
-    part = {"old folder": ".", "old gateway": "gateway"}.get(harm, store)
+    harm = dice.choice(["old folder", "old gateway", "old cache", "damage", "damage", "missing cache", "nothing", "torn tail"])
+    part, store = {"old folder": ".", "old gateway": "gateway"}.get(harm, "gateway/keys"), next(office.folder.glob(f"gateway/keys/{log}-*/"))
     if harm.startswith("old"):
         restore(copy / part, office.folder / part)
     elif harm == "damage":
-        harm = disks.damage(office.folder / store, dice)[1]
-    elif harm == "missing store":
-        shutil.rmtree(office.folder / store, ignore_errors=True)
+        harm = disks.damage(store, dice)[1]
+    elif harm == "missing cache":
+        shutil.rmtree(office.folder / part)
     elif harm == "torn tail":
-        disks.tear_tail(office.folder / store / "db", dice)
+        disks.tear_tail(store, dice)
     state = office.start()
-    story.recorder.note("journal", story=story.name, harm=harm, state=state)
-    if harm in HARMLESS or harm.startswith("old"):
-        story.step("gateway-starts-rightly", f"after a kill and {harm}", state, "listening", log=office.last_words())
-    elif harm == "missing store" and store.endswith("journal"):
-        story.step("gateway-starts-rightly", "with no journal", state == "listening", False)
+    story.recorder.note("harm", story=story.name, harm=harm)
+    story.step("gateway-starts-rightly", f"after a kill and {harm}", state, "listening", log=office.last_words())
+    if state != "listening":
+        return
     requests += sender.in_another_file(repeated) + make_requests(sender)
-    retries = Retries(story, harm.startswith("old"))
-    if state == "listening" and retries.was_old and dice.random() < 0.5:  # A read waits, so the others retry at once.
+    if dice.random() < 0.5:  # A read waits, so the others retry at once.
         height = office.final(f"/v1/accounts/{sender.payer}")[1]["height"]
-        story.step("old-journal-keeps-floor", f"the first read after {harm}", height >= shown, True, height=height, shown=shown)
-    while state == "listening" and requests:
-        requests = [request for request in dice.sample(requests, len(requests)) if not sender.send(request, f"after {harm}", wait=1)]
-        if requests and (story.callers.over.wait(3) if harm in HARMLESS else not retries.go_on(3)):
-            break
-    retries.note(ended=not requests)
+        story.step("restore-keeps-floor", f"the first read after {harm}", height >= shown, True, height=height, shown=shown)
+    sender.finish(dice.sample(requests, len(requests)), f"after {harm}")
 
 
 def restored_gateway(story):
-    go_back_in_time(story, "old-journal-pays-once", Sender.transfers, "gateway/journal")
+    go_back_in_time(story, "old-keys-pay-once", Sender.transfers, "requests")
 
 
 def restored_bank_files(story):
-    go_back_in_time(story, "old-files-pay-once", Sender.bank_file, "gateway/files")
+    go_back_in_time(story, "old-files-pay-once", Sender.bank_file, "files")
 
 
 def payment_file(story, payer, payee, rows):
@@ -172,7 +137,6 @@ def payment_file(story, payer, payee, rows):
 def run_and_claim(story, check, office, refs, when, *words, kill_after=600, entries=2):
     sent = time.time()
     code, printed = office.granary(*words, "--timeout", 15, kill_after=kill_after)
-    story.hear(printed)
     story.claim(check, refs, {0: "paid", 2: "unsent"}.get(code, "unknown"), [when, "exit code", code, printed], sent, entries)
     return code
 
@@ -184,21 +148,21 @@ def restored_payments(story):
     def pay(file, when, kill_after=600):
         return run_and_claim(story, "old-payments-pay-once", office, file[1], when, "pay", file[0], *["--run", file[0].stem] * is_named, kill_after=kill_after)
 
-    first, second = (payment_file(story, payer, payee, dice.choice([2, 40])) for _ in range(2))
+    # A run with no name may not share a payer and a payee with another.
+    payees = payee, payee if is_named else story.open(story.new_keys(1)[0], 0)[0]
+    first, second = (payment_file(story, payer, it, dice.choice([2, 40])) for it in payees)
     story.patiently(lambda: pay(first, "before the copy") != 3 or None)
     shutil.copytree(office.folder, copy)
     pay(second, "after the copy", dice.choice([600, 600, dice.uniform(1, 4)]))
-    harm = dice.choice(["payments/journal", "payments", ".", "damage"])
+    harm = dice.choice(["key-cache", ".", "damage"])
     if harm == "damage":
-        harm = disks.damage(office.folder / "payments", dice)[1]
+        harm = disks.damage(office.folder / "key-cache", dice)[1]
     else:
         restore(copy / harm, office.folder / harm)
-    story.recorder.note("journal", story=story.name, harm=harm)
-    retries, waiting = Retries(story, " " not in harm), [second, first, second]
-    while waiting := [file for file in waiting if pay(file, f"after the harm to {harm}") == 3]:
-        if not retries.go_on(65):
-            break
-    retries.note(ended=not waiting)
+    story.recorder.note("harm", story=story.name, harm=harm)
+    for file in (second, first, second):
+        code = story.patiently(lambda: None if (code := pay(file, f"after the harm to {harm}")) == 3 else code)
+        story.step("old-payments-pay-once", f"the exit code after the harm to {harm}", code, 0)
 
 
 def unwritable_files(story):
@@ -215,7 +179,7 @@ def unwritable_files(story):
         when = f"{command} with an unwritable {'floor' if is_floor else 'report'}"
         if command == "pay":
             file, refs = payment_file(story, payer, payee, 3)
-            run_and_claim(story, "exit-code-is-true", office, refs, when, "pay", file, *["--report", blocked] * (not is_floor))
+            run_and_claim(story, "exit-code-is-true", office, refs, when, "pay", file, "--run", file.stem, *["--report", blocked] * (not is_floor))
         elif command == "transfer":
             ref = story.ref()
             run_and_claim(story, "exit-code-is-true", office, [ref], when, "transfer", "--from", payer, "--to", payee, "--amount", 1,
