@@ -108,6 +108,19 @@ class BenchIT {
     }
 
     @Test
+    void keyedTransfersSettleOnceWhileNodesFail() throws IOException {
+        Files.writeString(folder.resolve("faults.csv"), FAULTS);
+
+        JsonNode summary = bench("--keyed --accounts 500 --rate 100 --duration 5 --faults @faults.csv");
+
+        int offered = summary.get("offered").asInt();
+        assertThat(summary.get("outcomes").get("settled").asInt()).isEqualTo(offered);
+        assertThat(summary.get("signatures").asInt())
+                .as("members sign claims beside the accounts' signatures")
+                .isGreaterThan(offered);
+    }
+
+    @Test
     void linksAndTheirFaultsHoldUpRealNodesAndMembers() throws IOException {
         Files.writeString(folder.resolve("faults.csv"), """
                 at_ms,action,target,duration_ms

@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 /**
  * One of a member's key logs, through which a payer makes each request take effect once. Any number of processes may do
  * so at once, each with a cache that it can lose. The class is thread-safe. Its methods block, and throw a
- * {@link TradeException} with the reason {@code UNANSWERED} if the time that is left does not suffice.
+ * {@link TradeException} with the reason {@code UNANSWERED} if the time that is left does not suffice. A {@code timeLeft} must run
+ * down, as that of {@link #within} does.
  */
 public final class PaymentKeys implements AutoCloseable {
     /** A note under this key says that the log has all that the member paid under release 0.2. */

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,9 @@ public final class Bench {
                 benchNetwork.network(),
                 share,
                 options.transactionBytes(),
+                options.keyed()
+                        ? OptionalInt.of(options.transactionBytes() - BenchOptions.minBytes(true))
+                        : OptionalInt.empty(),
                 runPlan.links(),
                 PlannedFault.lyingMembersAmong(
                         director.map(FaultDirector::repertoire).orElse(runPlan.faults())),

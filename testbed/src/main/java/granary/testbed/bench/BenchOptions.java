@@ -4,6 +4,7 @@ import granary.localnet.NetworkPlan;
 import granary.member.ceremony.NetworkTerms;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.SetupException;
+import granary.testbed.bench.drive.KeyedSigning;
 import granary.testbed.bench.load.LoadShape;
 import granary.testbed.bench.load.ZipfSampler;
 import granary.testbed.history.input.InvoiceNumbers;
@@ -20,6 +21,7 @@ import java.util.function.UnaryOperator;
  * @param warmUpSeconds empty to choose by the network's size
  * @param tradesPerSecond of the side load, or 0 for none
  * @param lienTradesPerSecond how many trades that release a lien are measured beside the transfers
+ * @param keyed whether every transfer also carries a payment key
  * @param patience how long to wait for one more outcome, once the load and the faults are over
  */
 public record BenchOptions(
@@ -34,10 +36,11 @@ public record BenchOptions(
         double tradesPerSecond,
         double lienTradesPerSecond,
         int transactionBytes,
+        boolean keyed,
         Duration patience) {
 
     /** A signed transfer with its reference and no memo. */
-    static final int MIN_TRANSACTION_BYTES = 157 + InvoiceNumbers.BYTES;
+    private static final int PLAIN_BYTES = 157 + InvoiceNumbers.BYTES;
 
     public sealed interface Source {}
 
@@ -97,14 +100,19 @@ public record BenchOptions(
                 "--warmup must be between 0 and 3600");
         require(readsPerSecond >= 0 && readsPerSecond <= 100_000, "--reads-per-second must be between 0 and 100000");
         require(
-                transactionBytes >= MIN_TRANSACTION_BYTES && transactionBytes <= Transaction.MAX_BYTES,
-                "--bytes must be between " + MIN_TRANSACTION_BYTES + " and " + Transaction.MAX_BYTES);
+                transactionBytes >= minBytes(keyed) && transactionBytes <= Transaction.MAX_BYTES,
+                "--bytes must be between " + minBytes(keyed) + " and " + Transaction.MAX_BYTES);
         require(tradesPerSecond >= 0 && tradesPerSecond <= 1000, "--trades-per-second must be between 0 and 1000");
         require(
                 lienTradesPerSecond >= 0 && lienTradesPerSecond <= 100_000,
                 "--lien-trades must be between 0 and 100000");
         require(tradesPerSecond == 0 || lienTradesPerSecond == 0, "--lien-trades cannot go with --trades-per-second");
         require(patience.isPositive(), "--patience must be above 0");
+    }
+
+    /** Returns the size of a signed transfer that has no memo, and shares no signature. */
+    public static int minBytes(boolean keyed) {
+        return PLAIN_BYTES + (keyed ? KeyedSigning.MIN_BYTES : 0);
     }
 
     private static void require(boolean holds, String problem) {

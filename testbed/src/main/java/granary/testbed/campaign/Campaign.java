@@ -121,6 +121,7 @@ public record Campaign(
                 scale.tradesPerSecond(),
                 0,
                 TRANSACTION_BYTES,
+                false,
                 TIMEOUT);
     }
 

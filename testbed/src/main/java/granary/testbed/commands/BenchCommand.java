@@ -132,6 +132,11 @@ public final class BenchCommand implements Callable<Integer> {
     private int bytes = 500;
 
     @Option(
+            names = "--keyed",
+            description = "Every transfer also carries a payment key, checked and cached as a gateway's.")
+    private boolean keyed;
+
+    @Option(
             names = "--patience",
             paramLabel = "SECONDS",
             description = "After the load and the faults, give up when no outcome comes for this long (default: 180).")
@@ -205,6 +210,7 @@ public final class BenchCommand implements Callable<Integer> {
                 tradesPerSecond,
                 lienTradesPerSecond,
                 bytes,
+                keyed,
                 Duration.ofSeconds(timeoutSeconds));
     }
 

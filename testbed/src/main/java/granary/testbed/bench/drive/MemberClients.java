@@ -1,6 +1,7 @@
 package granary.testbed.bench.drive;
 
 import granary.client.GranaryClient;
+import granary.client.keys.Claimant;
 import granary.client.sign.SigningMode;
 import granary.client.sign.SigningQueue;
 import granary.localnet.LocalNetwork;
@@ -9,6 +10,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -48,12 +51,18 @@ public final class MemberClients implements AutoCloseable {
     private final List<GranaryClient> clients = new ArrayList<>();
     private final List<FaultedMember> faulted = new ArrayList<>();
     private final List<SigningQueue> queues = new ArrayList<>();
+    private final List<KeyedSigning> keyed = new ArrayList<>();
 
-    /** The liars' clients have threads of their own, so that a flood holds up an honest member only through the ledger. */
+    /**
+     * The liars' clients have threads of their own, so that a flood holds up an honest member only through the ledger.
+     *
+     * @param spareBesideAKey the bytes that a transfer with a payment key leaves, or empty if transfers have no keys
+     */
     public MemberClients(
             LocalNetwork network,
             MemberShare share,
             int transactionBytes,
+            OptionalInt spareBesideAKey,
             Optional<LinkConditions> links,
             Set<Integer> liars,
             FaultSwitches faultSwitches) {
@@ -79,6 +88,14 @@ public final class MemberClients implements AutoCloseable {
             clients.add(GranaryClient.connect(
                     (lies ? liarsRuntime : runtime).with(faulted.getLast()), verifier, member, key));
             queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
+            spareBesideAKey.ifPresent(spareBytes -> keyed.add(new KeyedSigning(
+                    network.dir().resolve("bench-key-cache"),
+                    clients.getLast(),
+                    new Claimant(network.genesis(), member, key, KeyLog.REQUESTS),
+                    signing,
+                    transactionBytes,
+                    spareBytes,
+                    signingThreads)));
         }
     }
 
@@ -99,7 +116,8 @@ public final class MemberClients implements AutoCloseable {
     }
 
     public long signaturesMade() {
-        return queues.stream().mapToLong(SigningQueue::signaturesMade).sum();
+        return queues.stream().mapToLong(SigningQueue::signaturesMade).sum()
+                + keyed.stream().mapToLong(KeyedSigning::signaturesMade).sum();
     }
 
     /** The figures of all clients, added up. What the liars have dispersed is left out. */
@@ -138,11 +156,15 @@ public final class MemberClients implements AutoCloseable {
         Signer payer = keys.of(transfer.from());
         TransactionBody body = TransactionBody.transfer(network.genesis(), id, payer.publicKey(), transfer, NO_MEMO)
                 .withReference(InvoiceNumbers.of(transfer.from(), transfer.to(), transfer.amount()));
-        return queues.get(member / share.count()).sign(body, payer);
+        int place = member / share.count();
+        return keyed.isEmpty()
+                ? queues.get(place).sign(body, payer)
+                : keyed.get(place).sign(body, payer);
     }
 
     @Override
     public void close() {
+        keyed.forEach(KeyedSigning::close);
         clients.forEach(GranaryClient::close);
         Stream.of(runtime, liarsRuntime).distinct().forEach(ClientRuntime::close);
         signingThreads.shutdown();
