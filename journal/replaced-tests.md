@@ -1099,5 +1099,6 @@ With [the echo](echo.md), saving needs nine executors, and only confirmed blocks
 | `IndexerRecoveryTest` kept block 1 from a replay, and demanded that no block was replayed | A replay now reads its own log, so the first batch is kept from it, and no block with an entry may be replayed |
 | `GivenUpCheckpointTest`, `GivenUpAttestationTest` and `AttestationTest.anAttestationAboveTheBlockNamedInASurvey…` began with a given-up block that had been attested | `ForkTest.aDiskWithGivenUpBlocks…` has one executor alone log and apply such blocks, and demands more than a halt: true roots, the whole feed and no evidence against it. `BlockLogTest.aCheckpointAtTheTip…` has only moved, to thirteen executors |
 | Those tests took the disk of another network's run, which now stands for five faulty executors | `ForkTest.anExecutorThatHasFinishedAnotherChainHalts` demands the halt, and no answer to a read. It no longer demands that the node hides what it attested |
+| `FloodAndPauseTest` was marked for [B666](bugs/B666-a-backlog-behind-silent-holders.md) | It passes unchanged, and so lost its mark. The bug has no fix |
 | `SilentSourcesTest` silenced the two orderers that an executor asks | It asks four, and all four are silenced |
 | `CatchUpTest.answerThatIsTooLong…` demanded that two parts arrive in order, which links do not promise | It sorts them by their numbers first |

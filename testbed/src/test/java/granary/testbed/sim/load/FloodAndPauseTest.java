@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
-import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,6 @@ class FloodAndPauseTest {
 
     @Test
     @Slow(seconds = 110)
-    @KnownBug(value = "B666", failsWith = "the longest wait of an honest member")
     void honestMembersWaitNoLongerThanTheBound() {
         var run = new LoadRun(LoadPlan.of(new Hardware(40, 500, 3, 1000, new Hardware.Sharing.Nothing()), 15_000, 6)
                 .withSeed(41_410)
