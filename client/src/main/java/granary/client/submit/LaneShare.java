@@ -28,15 +28,16 @@ final class LaneShare {
         reports.put(holder, new Report(processes, host.clock().steadyMillis() + memoryMillis));
     }
 
-    /** The wait varies by a quarter, so that processes which began together do not always cut together. */
-    int periodsToNextBatch() {
-        int periods = Math.ceilDiv(processes(), LaneShared.PROCESSES_AT_FULL_PACE);
-        int spread = periods / 4;
+    /** A crowd's wait varies by a quarter, so that processes which began together do not always cut together. */
+    int periodsToNextBatch(int underWay) {
+        int processes = processes();
+        int periods = LanePace.periods(processes, underWay);
+        int spread = LanePace.periods(processes, 0) / 4;
         return spread == 0 ? periods : periods + host.random().nextInt(-spread, spread + 1);
     }
 
     /** Returns the most that more than f holders report, so an honest one too. */
-    private int processes() {
+    int processes() {
         long nowMillis = host.clock().steadyMillis();
         return reports.values().stream()
                 .filter(report -> report.untilMillis() > nowMillis)

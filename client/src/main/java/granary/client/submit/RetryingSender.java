@@ -30,9 +30,6 @@ public final class RetryingSender implements Disperser.Owner {
     /** All members may be in their own lanes at once, and each batch has a cost for every holder and executor. */
     private static final int TICKS_PER_BATCH = 2;
 
-    /** Fewer batches than this are under way as long as receipts come within their deadline. */
-    private static final int BATCHES_PER_WAIT = 4;
-
     /** One copy of a parcel's open transactions. */
     private final class Copy implements Submission {
         private final Parcel parcel;
@@ -236,14 +233,15 @@ public final class RetryingSender implements Disperser.Owner {
         return ledger.estimateMillis();
     }
 
-    /**
-     * When receipts are slow to come, a transfer would wait in any case, and it costs the ledger less in a larger
-     * batch. So a ledger that is overloaded or stalled is sent no more batches than one whose members all take the
-     * shortcut. And all of a member's processes together cut no more often than two would.
-     */
+    /** A ledger that is overloaded or stalled is thus sent no more batches than one whose members all take the shortcut. */
     @Override
     public int periodsToNextBatch(int underWay) {
-        return Math.max(1 + underWay / BATCHES_PER_WAIT, share.periodsToNextBatch());
+        return share.periodsToNextBatch(underWay);
+    }
+
+    @Override
+    public boolean holdsBack(int underWay, long sinceLastCutMillis) {
+        return LanePace.holdsBack(share.processes(), underWay, sinceLastCutMillis, timing);
     }
 
     private void submit(Parcel parcel, NodeId disperser) {

@@ -54,6 +54,11 @@ public final class Disperser {
         default int periodsToNextBatch(int underWay) {
             return 1;
         }
+
+        /** Whether a batch that is due, and is not full, should still wait for one of those that are under way. */
+        default boolean holdsBack(int underWay, long sinceLastCutMillis) {
+            return false;
+        }
     }
 
     /** A batch whose pieces have been sent. */
@@ -90,6 +95,7 @@ public final class Disperser {
     private boolean coding;
     private boolean ticking;
     private long lastCutTimeMillis;
+    private long lastCutMillis;
     private long nextCutMillis;
     private long nextOfferMillis;
 
@@ -158,7 +164,10 @@ public final class Disperser {
 
     private void cutIfDue() {
         forgetFinished();
-        boolean due = intake.hasFullBatch() || (intake.hasChecked() && clock.steadyMillis() >= nextCutMillis);
+        boolean due = intake.hasFullBatch()
+                || (intake.hasChecked()
+                        && clock.steadyMillis() >= nextCutMillis
+                        && !owner.holdsBack(dispersals.size(), clock.steadyMillis() - lastCutMillis));
         if (due && !coding && dispersals.size() < StorageMessage.MAX_OFFERED && owner.mayCut() && quorumHasRoom()) {
             cut();
         }
@@ -188,6 +197,7 @@ public final class Disperser {
 
     private void cut() {
         coding = true;
+        lastCutMillis = clock.steadyMillis();
         long skippedMillis = (owner.periodsToNextBatch(dispersals.size() + 1) - 1) * periodMillis;
         nextCutMillis = TickPhase.CUT.nextAfter(clock.steadyMillis() + skippedMillis, periodMillis, clock);
         List<TransactionIntake.Checked> batch = intake.takeBatch();

@@ -2,6 +2,7 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.submit.LanePace;
 import granary.ordering.OrderingNode;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.certificate.Acknowledgement;
@@ -52,6 +53,7 @@ class ScatteredJunkTest {
     private static final int BATCHES = 15;
     private static final int CROWDED_TICKS = 12;
     private static final int LINK_MILLIS = 20;
+    private static final int SLOWER_LINK_MILLIS = 45;
     private static final int TICK_MILLIS = 100;
 
     /** What the bound allows from the cut to the final block when no leader is faulty, which is 2T + 5δ. */
@@ -129,6 +131,23 @@ class ScatteredJunkTest {
         sendFromTwoProcesses(30, world.elapsedMillis());
     }
 
+    @Test
+    void soIsALaneOfThreeReplicas() {
+        sendFromThreeReplicas(LINK_MILLIS, 0, BOUND_MILLIS);
+    }
+
+    @Test
+    @KnownBug(value = "B640", failsWith = "the longest wait of three processes")
+    void soIsALaneOfThreeReplicasOnSlowerLinks() {
+        sendFromThreeReplicas(SLOWER_LINK_MILLIS, 2, BOUND_MILLIS);
+    }
+
+    /** A lane that is once taken for a flood stays so, and waits over ten seconds. */
+    @Test
+    void threeReplicasOnSlowerLinksAreNotTakenForAFlood() {
+        sendFromThreeReplicas(SLOWER_LINK_MILLIS, 0, 2 * BOUND_MILLIS);
+    }
+
     /** Only the batches that are cut a second or more after the stall count. */
     @Test
     @KnownBug(value = "B640", failsWith = "the longest wait of two processes")
@@ -148,10 +167,22 @@ class ScatteredJunkTest {
         sendFromTwoProcesses(55, resumeMillis + 1000);
     }
 
-    /** No junk is scattered. Each process cuts as a client does, which is less often for every four batches under way. */
+    private void sendFromThreeReplicas(int linkMillis, int ticksToTheLast, long limitMillis) {
+        startLedger();
+        world.links().delay(envelope -> envelope.from() == envelope.to() ? 0 : linkMillis);
+
+        sendFromProcesses(new long[] {0, 0, ticksToTheLast}, 100, world.elapsedMillis(), limitMillis);
+    }
+
     private void sendFromTwoProcesses(int ticks, long countedFromMillis) {
-        List<List<Hash>> cutBy = List.of(new ArrayList<>(), new ArrayList<>());
-        long[] nextTicks = new long[cutBy.size()];
+        sendFromProcesses(new long[2], ticks, countedFromMillis, BOUND_MILLIS);
+    }
+
+    /** No junk is scattered. Each process first cuts at its tick, and then at a client's pace. */
+    private void sendFromProcesses(long[] nextTicks, int ticks, long countedFromMillis, long limitMillis) {
+        List<List<Hash>> cutBy = Stream.<List<Hash>>generate(ArrayList::new)
+                .limit(nextTicks.length)
+                .toList();
         for (int tick = -10; tick < ticks || !allAreOrdered(); tick++) {
             IntStream.rangeClosed(1, FILLERS).forEach(lane -> fill(lane, PADDING));
             if (tick % 2 != 0) {
@@ -159,22 +190,35 @@ class ScatteredJunkTest {
                 IntStream.range(1, MEMBERS).filter(lane -> lane % 2 == half).forEach(lane -> fill(lane, 3 * PADDING));
             }
             for (int process = 0; process < cutBy.size(); process++) {
-                if (tick >= nextTicks[process] && tick < ticks) {
+                if (tick >= nextTicks[process] && tick < ticks && !holdsBack(cutBy, process)) {
                     Hash batch = disperse(HONEST, 0, FIRST_LIAR).header().id();
                     cutMillis.put(batch, world.elapsedMillis());
                     cutBy.get(process).add(batch);
-                    long underWay = cutBy.get(process).stream()
-                            .filter(each -> !orderedMillis.containsKey(each))
-                            .count();
-                    nextTicks[process] = tick + 2 * (1 + underWay / 4);
+                    nextTicks[process] = tick + 2L * LanePace.periods(cutBy.size(), underWay(cutBy.get(process)));
                 }
             }
             world.runFor(TICK_MILLIS);
 
             assertThat(longestWaitMillis(countedFromMillis))
-                    .as("the longest wait of two processes")
-                    .isLessThanOrEqualTo(BOUND_MILLIS);
+                    .as("the longest wait of %s processes", cutBy.size() == 2 ? "two" : "three")
+                    .isLessThanOrEqualTo(limitMillis);
         }
+    }
+
+    private boolean holdsBack(List<List<Hash>> cutBy, int process) {
+        List<Hash> own = cutBy.get(process);
+        return !own.isEmpty()
+                && LanePace.holdsBack(
+                        cutBy.size(),
+                        underWay(own),
+                        world.elapsedMillis() - cutMillis.get(own.getLast()),
+                        Timing.STANDARD);
+    }
+
+    private int underWay(List<Hash> batches) {
+        return (int) batches.stream()
+                .filter(each -> !orderedMillis.containsKey(each))
+                .count();
     }
 
     private long longestWaitMillis(long countedFromMillis) {

@@ -157,6 +157,23 @@ class OwnLaneTest {
         assertThat(ledger.storage()).allMatch(holder -> holder.monitor().metric("pieces_deferred") == 0);
     }
 
+    /** Each cuts every fourth tick, so the bound allows two ticks more than for two processes. */
+    @Test
+    void threeReplicasShareItWithinTheBound() {
+        List<SimClient<ClientMachine>> others = List.of(startAnotherClient(), startAnotherClient());
+        long limitMillis = OWN_LANE_MILLIS + 2 * world.genesis().timing().tickMillis();
+        var answers = new ArrayList<CompletableFuture<Answer>>();
+
+        for (int step = 0; step < 500; step++) {
+            others.forEach(replica -> answers.add(submit(replica, ledger.transfer(5, 1, 1), limitMillis)));
+            answers.add(ledger.submit(ledger.transfer(0, 1, 1), limitMillis));
+            world.runFor(20);
+        }
+
+        assertThat(answers.stream().map(ledger::await)).hasOnlyElementsOfType(Answer.Settled.class);
+        assertThat(ledger.storage()).allMatch(holder -> holder.monitor().metric("pieces_deferred") == 0);
+    }
+
     /** The ledger's own clients are checked, and must never be told that a transaction is invalid. */
     private SimClient<ClientMachine> startAnotherClient() {
         SimClient<ClientMachine> another = world.startClient(
