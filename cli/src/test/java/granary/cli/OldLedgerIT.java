@@ -26,6 +26,7 @@ class OldLedgerIT {
                     .containsOnly(first.granary.offline("--version").out().strip());
             first.assertNothingHasMoved();
             assertOldProofsVerify(first);
+            assertOldEntriesAreStillProven(first);
             first.granary.run("transfer --from 190 --to 191 --amount 7").done();
             assertThat(first.granary.run("balance 191").done().get("balance").asLong())
                     .isEqualTo(1_000_007);
@@ -48,6 +49,11 @@ class OldLedgerIT {
             Terminal.Ended verified = ledger.granary.offline("verify %s --genesis ~/genesis.json", proof);
             assertThat(verified.exitCode()).as(verified.out() + verified.err()).isEqualTo(ExitCode.DONE);
         });
+    }
+
+    /** Account 220 is the farm's, which got 8,900.00 in the trade. */
+    private static void assertOldEntriesAreStillProven(OldLedger ledger) {
+        assertThat(ledger.granary.run("statement 220").done().toString()).contains("8900.00");
     }
 
     /** The void batch holds a transfer with a claim, which must stay void under a release that knows claims. */

@@ -139,7 +139,12 @@ class ScatteredJunkTest {
     @Test
     @KnownBug(value = "B640", failsWith = "the longest wait of three processes")
     void soIsALaneOfThreeReplicasOnSlowerLinks() {
-        sendFromThreeReplicas(SLOWER_LINK_MILLIS, 2, BOUND_MILLIS);
+        // The waits lie close to the bound, so whether one case exceeds it depends on the draws.
+        for (int linkMillis : new int[] {50, SLOWER_LINK_MILLIS}) {
+            for (int ticksToTheLast : new int[] {0, 2}) {
+                new ScatteredJunkTest().sendFromThreeReplicas(linkMillis, ticksToTheLast, BOUND_MILLIS);
+            }
+        }
     }
 
     /** A lane that is once taken for a flood stays so, and waits over ten seconds. */
