@@ -9,7 +9,13 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
 import granary.testkit.Slow;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +155,35 @@ class ReplicasIT extends ReplicasFixture {
                 .forEach(reply -> reply.problem("missing-signer"));
         replica(1).signed(TRANSFERS, transfer(payer, 22, "1")).ok();
         assertThat(gain(21)).isEqualTo(settled);
+    }
+
+    /** The retry arrives before the mistake, but its body only after the mistake has been mended. */
+    @Test
+    void aRequestThatWasWaitingWhileItsCopyWasCalledAMistakeDoesNotPay() throws IOException {
+        long payer = gateway.get("/v1/members/9").ok().get("next_account").longValue();
+        String order = transfer(payer, 24, "1");
+        byte[] body = order.replace('\'', '"').getBytes(StandardCharsets.US_ASCII);
+        URI url = process.url().orElseThrow();
+        try (var slow = new Socket(url.getHost(), url.getPort())) {
+            String head =
+                    "POST /v1/transfers?wait=120 HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: slow\r\nExpect: 100-continue\r\n"
+                            + "Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
+            String token =
+                    Files.readString(network.dir().resolve("gateway/token")).strip();
+            slow.getOutputStream().write(head.formatted(token, body.length).getBytes(StandardCharsets.US_ASCII));
+            var answer = new BufferedReader(new InputStreamReader(slow.getInputStream(), StandardCharsets.US_ASCII));
+            assertThat(answer.readLine() + answer.readLine()).contains(" 100 ");
+            gateway.signed(TRANSFERS, transfer(25, 26, "1")).ok();
+            gateway.signed(TRANSFERS, "slow", order).join().problem("unknown-account");
+            assertThat(open("UNIT@0", 9)).isEqualTo(payer);
+            gateway.signed(TRANSFERS, transfer(25, payer, "5")).ok();
+
+            slow.getOutputStream().write(body);
+
+            assertThat(answer.readLine()).contains(" 503 ");
+        }
+        assertThat(gain(24)).isZero();
+        gateway.signed(TRANSFERS, "slow", order).join().ok();
     }
 
     @Test

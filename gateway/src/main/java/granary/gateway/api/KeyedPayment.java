@@ -22,6 +22,7 @@ import granary.protocol.transaction.Transaction;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,10 @@ final class KeyedPayment {
     private final Fingerprint fingerprint;
     private final boolean bulk;
     private final AttemptSigner signer;
-    private final long beganMillis = System.currentTimeMillis();
+    private final long beganMillis;
+
+    /** Whether a copy of this request was called a mistake after this one began. Its caller may have given it up. */
+    private boolean overtaken;
 
     /** What the last attempt found wrong with the request. */
     private @Nullable ProblemException mistake;
@@ -58,6 +62,7 @@ final class KeyedPayment {
         this.fingerprint = fingerprint;
         this.bulk = bulk;
         keys = services.requestKeys();
+        beganMillis = System.currentTimeMillis() - call.elapsed().toMillis();
         signer = new AttemptSigner(call, request, fingerprint, notAfterMillis);
     }
 
@@ -91,7 +96,13 @@ final class KeyedPayment {
 
     /** Returns the first use that does not pass on, unless the time runs out. */
     private KeyAnswer claim(KeyChain chain, KeyView view) {
-        for (int index = chain.endIn(view).index(); ; index++) {
+        int first = chain.endIn(view).index();
+        overtaken = IntStream.iterate(first - 1, index -> index >= 0, index -> index - 1)
+                .mapToObj(index -> view.find(chain.link(index)))
+                .flatMap(Optional::stream)
+                .takeWhile(use -> use.timeMillis() >= beganMillis)
+                .anyMatch(this::overtakes);
+        for (int index = first; ; index++) {
             PaymentKey key = chain.link(index);
             mistake = null;
             unsent = List.of();
@@ -105,14 +116,15 @@ final class KeyedPayment {
             if (!KeyChain.passesOn(use)) {
                 return answer;
             }
-            // The caller of that note may have been told of its mistake, so no request of that time may go on to pay.
-            boolean meanwhile = own.isPresent() || use.timeMillis() >= beganMillis;
-            if (use.note() && use.fingerprint().equals(fingerprint) && meanwhile) {
-                throw mistake != null
-                        ? mistake
-                        : Problem.UNANSWERED.because("another gateway has just found a mistake in this request");
+            if (mistake != null && (own.isPresent() || overtakes(use))) {
+                throw mistake;
             }
+            overtaken |= overtakes(use);
         }
+    }
+
+    private boolean overtakes(KeyUse passed) {
+        return passed.note() && passed.fingerprint().equals(fingerprint) && passed.timeMillis() >= beganMillis;
     }
 
     private List<Transaction> attempt(Attempt attempt, PaymentKey key) {
@@ -131,6 +143,10 @@ final class KeyedPayment {
         } catch (RuntimeException failure) {
             mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
             signed = signer.note(attempt, KeyChain.MISTAKE);
+        }
+        if (overtaken && mistake == null) {
+            throw Problem.UNANSWERED.because(
+                    "a copy of this request has just been found to be a mistake. Send it again if it is not");
         }
         signer.logged(unsent.isEmpty() ? signed : unsent);
         return signed;
