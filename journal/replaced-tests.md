@@ -1041,6 +1041,7 @@ These await a second reader.
 | `NamedBlockStandsTest`, whose block was final only through a lost descendant | The same four disks, with that block as the base |
 | `OrderingTakenOverTest.overAThird…CanHaveTheSameMoneySpentTwice` | The same attack, in which neither transfer may be saved |
 | `HistoryCheckerTest.savedWithOneNodeTooFew` and the campaign's `no-quorum-execution`, with nine executors away | Five away |
+| The first form of `OrderingFailuresIT.rivalTransfers…`, which paused each pair of executors. Once a pair never logged its branch, probably because a block of the other waited in its socket | Each pair is killed, all four seats lie, and a branch also takes its member's disperser's batches. The assertions are the same |
 | `OneChain`'s rule that a recovery gives up no block that was served | It gives up none that was attested, and orderers are held to their earlier votes |
 
 ## `pay` and `account import` without journals

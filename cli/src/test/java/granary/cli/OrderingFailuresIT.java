@@ -18,6 +18,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.Receipt;
@@ -138,9 +139,9 @@ class OrderingFailuresIT {
         assertThat(granary.run("audit").done().get("ok").asBoolean()).isTrue();
     }
 
-    /** Each pair of executors is enough for a seal. It is shown its own branch while the other pair is paused. */
+    /** Each pair of executors is enough for a seal. It is shown its own branch while the other pair is down, so that no block passes between them. */
     @Test
-    void rivalTransfersInConflictingFinalizationsAreNotBothSaved(@TempDir Path liarsData) {
+    void rivalTransfersInConflictingFinalizationsAreNotBothSaved(@TempDir Path liarsData) throws IOException {
         List<GranaryClient> clients = List.of(clientOf(0), clientOf(1));
         place(clients.getFirst().submit(transfer(10, 11, 1), TIMEOUT));
         network.kill(orderers);
@@ -152,12 +153,21 @@ class OrderingFailuresIT {
         var failures = new ConcurrentLinkedQueue<Throwable>();
         var answers = new ArrayList<CompletableFuture<Answer>>();
 
-        network.pause(pairs.getLast());
-        try (var _ = NodeHost.start(
-                identityOf(orderers.getFirst()), liarsData, (host, _) -> ordering.seat(host), failures::add)) {
+        network.kill(pairs.getLast());
+        for (NodeId orderer : orderers) {
+            Files.createDirectory(liarsData.resolve("" + orderer.index()));
+        }
+        List<NodeHost> seats = orderers.stream()
+                .map(orderer -> NodeHost.start(
+                        identityOf(orderer),
+                        liarsData.resolve("" + orderer.index()),
+                        (host, _) -> ordering.seat(host),
+                        failures::add))
+                .toList();
+        try {
             for (int side = 0; side < 2; side++) {
-                network.pause(pairs.get(1 - side));
-                network.resume(pairs.get(side));
+                network.kill(pairs.get(1 - side));
+                start(pairs.get(side));
                 Branch branch = side == 0 ? first : rival;
                 int before = branch.orderedBatches();
                 answers.add(clients.get(side).submit(transfer(20, 21 + side, OPENING_BALANCE), TIMEOUT));
@@ -166,11 +176,13 @@ class OrderingFailuresIT {
                 pairs.get(side)
                         .forEach(executor -> await(() -> logEndOf(executor).height() >= height));
             }
-            network.resume(executors);
+            start(executors);
             await(() -> granary.offline("evidence")
                     .done()
                     .findValuesAsString("kind")
                     .contains("fork"));
+        } finally {
+            seats.forEach(NodeHost::close);
         }
 
         assertThat(failures).isEmpty();
@@ -202,8 +214,11 @@ class OrderingFailuresIT {
         return network.operator().lastFinal(executor, TIMEOUT).join();
     }
 
-    private static Growth ordersOnlyMember(int member) {
-        return new Growth(batch -> batch.disperser().equals(new MemberId(member)), 1, 0);
+    /** The first two members have different dispersers. */
+    private Growth ordersOnlyMember(int member) {
+        List<Principal> lanes = List.of(
+                new MemberId(member), network.genesis().disperserOf(member).orElseThrow());
+        return new Growth(batch -> lanes.contains(batch.disperser()), 1, 0);
     }
 
     private CommitteeSignatures signedByAll(Vote vote) {
@@ -242,10 +257,12 @@ class OrderingFailuresIT {
         return List.of(receipt.height(), (long) receipt.position());
     }
 
-    private static void await(BooleanSupplier condition) {
+    private void await(BooleanSupplier condition) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - deadlineNanos).as("time left").isNegative();
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as(() -> "time left, with " + network.status())
+                    .isNegative();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
         }
     }

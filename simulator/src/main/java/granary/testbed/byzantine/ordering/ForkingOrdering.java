@@ -50,7 +50,8 @@ import java.util.function.Predicate;
  * An ordering layer that is wholly Byzantine. It finalizes any number of branches, which order truly certified batches, and
  * shows each follower the one that it likes. That covers all that lying, split or rolled-back orderers can finalize.
  *
- * <p>Its seats share this object, so they must run on one thread. It uses only the ports, so one seat can also run on real links.
+ * <p>It uses only the ports, so its seats can also run on real links. They then take turns at this object, whose branches
+ * must be set up before they start.
  */
 public final class ForkingOrdering {
     private static final long BLOCK_MILLIS = 200;
@@ -204,8 +205,10 @@ public final class ForkingOrdering {
         @Override
         public void start() {
             host.clock().every(ANSWER_MILLIS, () -> {
-                grow(host.clock().wallMillis());
-                waiting.entrySet().removeIf(request -> answer(request.getKey(), request.getValue()));
+                synchronized (ForkingOrdering.this) {
+                    grow(host.clock().wallMillis());
+                    waiting.entrySet().removeIf(request -> answer(request.getKey(), request.getValue()));
+                }
             });
         }
 
@@ -216,6 +219,12 @@ public final class ForkingOrdering {
 
         @Override
         public void receive(Peer sender, Message message) {
+            synchronized (ForkingOrdering.this) {
+                handle(sender, message);
+            }
+        }
+
+        private void handle(Peer sender, Message message) {
             switch (message) {
                 case BlocksRequest(long fromHeight) -> waiting.put(sender, fromHeight);
                 case TipRequest(long nonce) -> {
