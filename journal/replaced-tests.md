@@ -222,7 +222,7 @@ for each lie, so every seed tells another story than before. [A second reading](
 
 | Test | What changed, and why |
 |---|---|
-| `Siege.everyMemberPays` | **It failed after the port, and the test was wrong.** It paid 7 from each member's first account, after a workload that pays random amounts. Under `stall` that account had less, and the refusal agreed with the model. It now pays from the member's first account that has 7. The assertions are the same |
+| `Siege.everyMemberPays` | **It failed after the port, and the test was wrong.** It paid 7 from each member's first account, after a workload that pays random amounts. Under `stall` that account had less, and the refusal agreed with the model. It now pays from the member's first account that has 7. Its two finalizations then differ in view and convict no single orderer, so the check that `status` shows a conviction has moved to `ConvictedExecutorIT` |
 | `EveryLieTest.isToldAndCaughtWhileTransfersSettle` | It no longer waits for `censor` and `slow-leader` to be caught, since orderers no longer keep an opinion of a leader, nor for the new `hoard`. `LawfulLiesTest` requires the marks of all three in the final chain instead |
 | `EveryLieTest`, flooders' unasked pieces | The junk comes in `Forwarded`. The bounds are the same |
 | `EveryLieTest.everyKindOfBadBatchIsCertifiedAndVoid` | It also requires a false figure of work. The liar now sends 32 batches at once, which are judged in any order, and the first ten once lacked that kind. It waits for all 32 |
