@@ -284,6 +284,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B771](B771-a-password-in-an-error.md) | `follow` printed the password of a malformed URL, and took mistakes for outages | fixed |
 | [B760](B760-amounts-that-read-two-ways.md) | An amount that could be read in two ways was guessed | fixed |
 | [B761](B761-runs-that-paid-twice.md) | `pay` paid a file twice, by a second folder or by a wrong guess | fixed |
+| [B780](B780-executors-frames-too-large.md) | After a recovery, orderers refused the executors' chain as too large | fixed |
+| [B781](B781-cancellations-not-logged.md) | The cancellation of a bank file was in no log of signatures | fixed |
 | [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 
 ## What the fixes cost together

@@ -26,6 +26,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,21 @@ class BankFileEnquiriesIT extends GatewayFixture {
         gateway.delete(endToEnd(successor, "B")).problem("key-used");
         assertThat(pay(byIban(paying("moved-A", payer, payments))).statuses()).isEqualTo("RJCT RJCT DS02 RJCT DU04");
         assertThat(gateway.balance(payee)).isEqualTo("2.00");
+    }
+
+    /** A cancellation is for good, so a kill must not lose who asked for it (B781). */
+    @Test
+    void eachCancellationIsInTheLogOfSignatures() throws IOException {
+        List<String> paths = List.of(FILES + "logged", endToEnd(payer, "logged"));
+        paths.forEach(path -> gateway.delete(path).ok());
+
+        var lines = new StringBuilder();
+        try (Stream<Path> days = Files.list(network.dir().resolve("gateway/access/signatures"))) {
+            for (Path day : days.toList()) {
+                lines.append(Files.readString(day));
+            }
+        }
+        assertThat(lines).contains(paths);
     }
 
     @Test

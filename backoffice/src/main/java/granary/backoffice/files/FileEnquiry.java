@@ -8,12 +8,16 @@ import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentReference;
 import granary.backoffice.iso20022.PaymentStatus;
+import granary.client.keys.Attempt;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -67,12 +71,15 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
             FileRecord record = guards.taken()
                     .map(taken -> Guards.echo(taken, _ -> Likeness.SAME))
                     .orElseGet(Cancelled::new);
-            mandate.beginSending();
-            return attempt.signNotes(List.of(attempt.note(
-                    0,
-                    guards.taken().map(KeyUse::fingerprint).orElse(KeyedNote.NO_CONTENT),
-                    guards.free().stream().filter(key -> !key.equals(byNumber)).toList(),
-                    record.toNote())));
+            return sign(
+                    attempt,
+                    List.of(attempt.note(
+                            0,
+                            guards.taken().map(KeyUse::fingerprint).orElse(KeyedNote.NO_CONTENT),
+                            guards.free().stream()
+                                    .filter(key -> !key.equals(byNumber))
+                                    .toList(),
+                            record.toNote())));
         });
         return stateOf(debtor, endToEndId, usesIn(answers).getFirst());
     }
@@ -129,10 +136,23 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
     }
 
     private List<KeyUse> cancel(List<PaymentKey> keys) {
-        if (!keys.isEmpty()) {
-            mandate.beginSending();
-        }
-        return usesIn(log.keys().write(keys.stream().map(KeyedNote::cancelling).toList(), timeLeft));
+        return usesIn(log.keys()
+                .use(
+                        keys,
+                        timeLeft,
+                        attempt -> sign(
+                                attempt,
+                                attempt.open().stream()
+                                        .map(index -> attempt.note(
+                                                index, KeyedNote.NO_CONTENT, List.of(), new Note.Cancelled()))
+                                        .toList())));
+    }
+
+    private List<Transaction> sign(Attempt attempt, List<TransactionBody> cancellations) {
+        List<Transaction> signed = attempt.signNotes(cancellations);
+        mandate.signed(signed.stream().map(Transaction::key).toList());
+        mandate.beginSending();
+        return signed;
     }
 
     private static List<KeyUse> usesIn(List<KeyAnswer> answers) {

@@ -25,7 +25,7 @@ record InboundPolicy(End self) {
     }
 
     int maxFrameBytes(Peer sender) {
-        boolean sendsBlocks = End.of(sender) == End.ORDERER;
+        boolean sendsBlocks = End.of(sender) == End.ORDERER || End.of(sender) == End.EXECUTOR;
         return self == End.ORDERER && !sendsBlocks ? CERTIFICATE_FRAME_BYTES : Network.MAX_MESSAGE_BYTES;
     }
 
