@@ -1,6 +1,6 @@
 # The promises, checked on real processes
 
-These are the verdicts on [the frozen list](../docs/promise-list.md) for the code of **`8128c273`**. Somebody who wrote none of that code recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md).
+These are the verdicts on [the promises](../docs/promises.md) for the code of **`8128c273`**. Somebody who wrote none of that code recorded and judged them with [`scripts/nemesis`](../scripts/nemesis/README.md).
 Three changes of production code came later, up to `ee8ab338`. All mend how `pay` chooses a run: [B682](bugs/B682-advice-names-another-months-run.md), [B683](bugs/B683-one-run-advised-among-several.md) and [B684](bugs/B684-two-gaps-in-the-list-of-runs.md).
 These runs did not have them, and did not find them, so P42 was broken in more ways than the table says.
 

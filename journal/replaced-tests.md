@@ -404,7 +404,7 @@ formula and loosens nothing, but it is demanded only of a campaign's record and 
 ## The examination's holds that expire after the final register
 
 *hold-on-file* demanded that a hold had ended in the final register even if it expired in a later block. It now demands that such a hold is open
-there, with exactly what remained. [The examination](../docs/examination.md#what-failed) has the case.
+there, with exactly what remained. [The examination](examination.md#what-failed) has the case.
 
 A second reader found that **the old check was wrong, and that its correction had one gap, which is now closed.** A hold that was overdue in the
 register and expired later passed, if no other answer gave the time of a block between its expiry and the register. The check now also demands

@@ -40,7 +40,7 @@ After `kill-everything` the network took 88 s to be whole.
 ## At 15,000 a second
 
 **A wiped executor that kept pace, but some way behind, never became ready.** Found by reading the logs of a `wipe-execution` that took
-328 s, in [the examination](../../docs/examination.md). The part passed, and no answer was wrong.
+328 s, in [the examination](../examination.md). The part passed, and no answer was wrong.
 
 - **Symptom.** `execution:12` said "lacks the results of 784 older blocks" from 100 s after its restart until 319 s. Its counters showed
   no request to a peer. Two that were wiped with it had refilled in 9 s each.

@@ -1,9 +1,9 @@
 # The independent history check
 
-This is a black-box check of a recorded history, in the manner of a Jepsen test. A reviewer who wrote none of the ledger listed what the requirement, [the promises](promises.md), [the bound on the wait](bounded-wait.md) and
-[SECURITY.md](../SECURITY.md) claim. The reviewer then recorded what clients sent and got back while nodes crashed or were Byzantine, and compared that record
+This is a black-box check of a recorded history, in the manner of a Jepsen test. A model that wrote none of the ledger listed what the requirement, [the promises](../docs/promises.md), [the bound on the wait](../docs/bounded-wait.md) and
+[SECURITY.md](../SECURITY.md) claim. It then recorded what clients sent and got back while nodes crashed or were Byzantine, and compared that record
 with each promise. Two checkers did that: `granary check`, and `scripts/examine`, which shares no code with the ledger. `storms`, `members`, `lies` and
-`crashes` are [parts of the fault campaign](campaign.md#parts).
+`crashes` are [parts of the fault campaign](../docs/campaign.md#parts).
 
 **The code judged is `a6d7bd4`,** at 31/60/13 with 2 million accounts, a signature for each transfer, 20 trades and 200 reads a second.
 None of it has been repeated on later code, but [most of what it left out was run afterwards](#run-afterwards).
@@ -35,7 +35,7 @@ carried 7,500 a second after the last scenario of `storms`, so the other parts r
 | `crashes` | 4 of 10 | 2.5 min | 314,778 | 1,541 | 887 | 7.9 s, `kill-ordering` |
 
 **Begun and not judged:** `wipe-ordering`, `rollback-ordering`, `wipe-execution` and `rollback-execution`, at 5,000 a second. All four ended, and all 104 nodes
-were `ready`. The reviewer's time on the machine ran out during the audit, before the record was written, so neither checker saw it.
+were `ready`. Its time on the machine ran out during the audit, before the record was written, so neither checker saw it.
 
 **Not run:** `wipe-storage`, `rollback-storage`, `wipe-all`, the six crashes of storage or execution alone, the check of the gateway, and any rate above 7,500.
 
@@ -77,7 +77,7 @@ A name in *italics* is a check of [`scripts/examine`](../scripts/examine), and t
 
 ## The wait
 
-The checker compares the first sending of each id by an honest member with [the bound](bounded-wait.md), from when it fell due. It allows 0.52 s for
+The checker compares the first sending of each id by an honest member with [the bound](../docs/bounded-wait.md), from when it fell due. It allows 0.52 s for
 execution, and takes k to be the number of faulty orderers, since the record names no leaders. That makes 2.22 s with none, and a generous 4.22 s with ten.
 The record cannot show whether honest messages kept to δ, so the figures are always printed, and `--timely` makes them the check *wait-is-bounded*.
 
@@ -108,14 +108,14 @@ No bound holds without a quorum. The three `no-quorum` outages of 10 s gave a p9
 | Nothing is ordered without a certificate | Clients see no certificates. The audit checked each, and `uncertified` was told and caught | Simulator `OrderedCertificates` |
 | No block overdraws a reservation, and no hoard overruns a heap | The record has no weights, and a flood or hoard of 10 s fills no bound | `HoardTest`, `BadProposalTest`, `scripts/fill-bounds` |
 | What a message can cost is limited | Clients see only that they were still answered | `CostlyRequestsTest`, `ClientLimitsTest` |
-| The bound holds with lying members and a third of each layer together, and over long links | No scenario combines them, and all links were loopback | [The search](../journal/attack-search.md) |
+| The bound holds with lying members and a third of each layer together, and over long links | No scenario combines them, and all links were loopback | [The search](attack-search.md) |
 | A release that cannot read its data deletes nothing | No data was made unreadable | `BadReleaseTest`, `UnreadableDataIT` |
 | A node with an old or empty disk catches up before it votes or answers, even on a day of history | Only one executor lost its disk in a judged part, in `execution-bad-snapshot` | `DiskLossTest`, `RollbackCheckTest`, `spec/` |
 | What was synced survives a power cut | SIGKILL keeps unsynced writes | The simulator |
 | A transfer that outwaits its window is `expired`. An ended hold is forgotten beyond its member's limit | The runs are too short | `OutcomesTest`, `DayLaterTest` |
 | No honest node is convicted | The record has counts of blame, and no names | Simulator `FairBlame` |
 | `pay` pays no row twice; a draft says what it does | Those commands were not driven | `SettlementIT`, `DraftTest` |
-| 15,000 a second, with bursts of 40,000 | Not on this machine | [Performance](performance.md) |
+| 15,000 a second, with bursts of 40,000 | Not on this machine | [Performance](../docs/performance.md) |
 
 ## Can the checks fail?
 
@@ -148,13 +148,13 @@ on 2,111 records. Every read was answered. After everything was killed the p99 w
   stayed until the load stopped. The campaign called it whole all the same, since it counts answers against what was due when the nodes were `ready`.
 - In `storms`, 5,255 of 89,261 reads got no answer in their 90 s, and 1,037 reads of the register and 75 statements none in their 30 s. The campaign does not demand them.
   The cause was not found. In the other parts every read was answered.
-- The process that holds the 45 clients reached 76 GB in `storms`, and at most 6 GB in the other parts. [B220](../journal/bugs/B220-memory-after-outage.md) has the cause.
+- The process that holds the 45 clients reached 76 GB in `storms`, and at most 6 GB in the other parts. [B220](bugs/B220-memory-after-outage.md) has the cause.
 - In every part, at least 84% of the transfers went through the members' own lanes, so these runs say little about the shortcut.
 
 ## The check before there were lanes
 
 At `f0959e0`, `storms`, `lies` and `disks` passed at 15,000 a second, with 24.4 million transfers. In `wipe-execution` an executor took 328 s to be `ready`,
-through [a defect](../journal/bugs/campaign.md#at-15000-a-second) that is fixed. The gateway was checked then, with `./granary up --liars && scripts/examine-gateway --out gateway.jsonl`.
+through [a defect](bugs/campaign.md#at-15000-a-second) that is fixed. The gateway was checked then, with `./granary up --liars && scripts/examine-gateway --out gateway.jsonl`.
 
 ### Through the gateway
 
