@@ -74,9 +74,11 @@ class UnreadableDataIT {
 
     @Test
     void theUnitsDoNotRestartWhatCannotReadItsData() {
-        assertThat(Path.of(System.getProperty("granary.root"), "deploy", "granary@.service"))
-                .content()
-                .containsPattern("(?m)^RestartPreventExitStatus=" + NodeProcess.UNREADABLE_DATA + "$");
+        for (String unit : List.of("granary@.service", "granary-gateway.service")) {
+            assertThat(Path.of(System.getProperty("granary.root"), "deploy", unit))
+                    .content()
+                    .containsPattern("(?m)^RestartPreventExitStatus=" + NodeProcess.UNREADABLE_DATA + "$");
+        }
     }
 
     @Test
