@@ -17,8 +17,8 @@ public record IdempotencyKey(Optional<String> parsed, List<String> oldSpellings)
     private static final Pattern KEY = Pattern.compile("[ -~]{1,255}");
     private static final Pattern STRING = Pattern.compile("\"(?:[^\"\\\\]|\\\\[\"\\\\])*+\"");
 
-    /** A proxy makes this of a header that was sent twice. */
-    private static final Pattern JOINED = Pattern.compile("(.+?)(?:, \\1)+");
+    /** A proxy makes this of a header that was sent twice. Some leave out the space, but {@code 1,1} is a likely key. */
+    private static final Pattern JOINED = Pattern.compile("(.+?)(?:, \\1)+|(.{8,}?)(?:,\\2)+");
 
     private static final int MAX_HEADER_CHARS = 512;
 

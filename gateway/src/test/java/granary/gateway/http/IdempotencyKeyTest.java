@@ -32,6 +32,14 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void aHeaderThatAProxyHasJoinedWithNoSpaceIsRefusedToo() {
+        assertThat(IdempotencyKey.ofHeader("invoice-1042,invoice-1042").parsed())
+                .isEmpty();
+        assertThat(IdempotencyKey.ofHeader("\"invoice-1042,invoice-1042\"").parsed())
+                .isPresent();
+    }
+
+    @Test
     void theLengthIsThatOfTheKeyAndNotOfItsEscapes() {
         assertThat(IdempotencyKey.ofHeader("\"" + "\\\\".repeat(255) + "\"").text())
                 .hasSize(255);
