@@ -286,6 +286,11 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B761](B761-runs-that-paid-twice.md) | `pay` paid a file twice, by a second folder or by a wrong guess | fixed |
 | [B780](B780-executors-frames-too-large.md) | After a recovery, orderers refused the executors' chain as too large | fixed |
 | [B781](B781-cancellations-not-logged.md) | The cancellation of a bank file was in no log of signatures | fixed |
+| [B800](B800-a-gateway-restarted-for-ever.md) | systemd would restart for ever a gateway whose genesis is of another protocol | fixed |
+| [B801](B801-ready-though-no-token-is-served.md) | `/ready` was 200 while every token got 503 | fixed |
+| [B802](B802-a-revoked-token-rejected-payments.md) | A revoked token could take a `MsgId`, and reject pending payments | fixed |
+| [B803](B803-a-slash-in-a-name.md) | A paid key with a slash read as unused, and another key was cancelled in its place | fixed |
+| [B804](B804-a-header-joined-with-no-space.md) | A key that a proxy had joined with itself was another key | fixed |
 | [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 
 ## What the fixes cost together

@@ -16,14 +16,23 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.interbank.RouteTable;
 import granary.client.keys.PaymentKeys;
+import granary.gateway.GatewayConfig;
+import granary.gateway.access.Permission;
+import granary.gateway.access.TokenGrant;
+import granary.gateway.access.TokenStore;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.TransactionKey;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -222,6 +231,59 @@ class BankFileEnquiriesIT extends GatewayFixture {
             limited.delete(endToEnd(payee, "A")).ok();
         }
         assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
+    }
+
+    @Test
+    void aFileThatPutsOffAPendingPaymentDoesNotSendIt() {
+        var payment = List.of(new Payment("put-off", payee, "5"));
+        openAndDie(paying("now", payer, payment));
+
+        String later = paying("put-off", payer, payment).replace("<Dt>2020", "<Dt>2999");
+
+        assertThat(pay(later).statuses()).isEqualTo("RJCT RJCT CH03");
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+        assertThat(pay(paying("now", payer, payment)).statuses()).isEqualTo("ACSC ACSC");
+    }
+
+    /** Its second file would reject the pending payment for good (B802). */
+    @Test
+    void aTokenThatIsRevokedWhileItsFileArrivesTakesNoIdAndRejectsNothing() throws IOException {
+        String pending = paying("pending", payer, List.of(new Payment("A", payee, "1")));
+        openAndDie(pending);
+
+        String fresh = paying("stolen", payer, List.of(new Payment("B", payee, "1")));
+        assertThat(sendAcrossARevocation("first", fresh)).contains(" 401 ");
+        assertThat(sendAcrossARevocation("second", pending.replace("<Dt>2020", "<Dt>2999")))
+                .contains(" 401 ");
+
+        gateway.get(FILES + "stolen").problem("not-found");
+        assertThat(pay(pending).statuses()).isEqualTo("ACSC ACSC");
+    }
+
+    /** Returns the answer's first line. The gateway asks for the body only once it has admitted the token. */
+    private String sendAcrossARevocation(String name, String file) throws IOException {
+        TokenStore tokens = GatewayConfig.of(network.dir()).tokens();
+        String token = tokens.create(name, TokenGrant.unlimited(Permission.SIGN), Optional.empty());
+        byte[] body = file.getBytes(StandardCharsets.UTF_8);
+        URI url = process.url().orElseThrow();
+        try (var socket = new Socket(url.getHost(), url.getPort())) {
+            var answer = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+            String head = String.join(
+                    "\r\n",
+                    "POST /v1/payment-files HTTP/1.1",
+                    "Host: localhost",
+                    "Authorization: Bearer " + token,
+                    "Content-Type: application/xml",
+                    "Content-Length: " + body.length,
+                    "Expect: 100-continue",
+                    "\r\n");
+            socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+            assertThat(answer.readLine()).contains(" 100 ");
+            assertThat(answer.readLine()).isEmpty();
+            tokens.revoke(name);
+            socket.getOutputStream().write(body);
+            return answer.readLine();
+        }
     }
 
     /** Another payer takes the file's message id, and ends before it has sent a transfer. */

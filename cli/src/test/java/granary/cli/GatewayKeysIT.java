@@ -117,7 +117,6 @@ class GatewayKeysIT extends GatewayFixture {
                             .status())
                     .isEqualTo(202);
             assertThat(many.join().status()).isEqualTo(202);
-            // A block that had been proposed before the halt may still be finalized, with its time.
             LockSupport.parkUntil(deadline.toEpochMilli() + 500);
             return null;
         });
@@ -133,6 +132,21 @@ class GatewayKeysIT extends GatewayFixture {
         }
         gateway.signed(TRANSFERS, transfer(30, 31, "5").replace("}", ", 'not_after': 'soon'}"))
                 .problem("bad-request");
+    }
+
+    /** A wrong clock has the same effect as this halt, and lasts until somebody notices it (B801). */
+    @Test
+    void aGatewayThatServesNoTokenIsNotReady() {
+        Reply probe = whileHalted(() -> {
+            while (!gateway.delete(KEYS + "unheard?wait=1").text().contains("clock")) {
+                assertThat(Thread.currentThread().isInterrupted()).isFalse();
+            }
+            return gateway.get("/ready");
+        });
+
+        assertThat(probe.problem("unanswered").get("detail").asString()).contains("clock");
+        gateway.delete(KEYS + "unheard").ok();
+        gateway.get("/ready").ok();
     }
 
     @Test
@@ -216,13 +230,14 @@ class GatewayKeysIT extends GatewayFixture {
         assertThat(gateway.get(KEYS + key).ok().get("outcome").asString()).isEqualTo("unknown");
     }
 
+    /** Any orderer that ran on could lead, and its block could be finalized later with the time at which it was proposed. */
     private <T> T whileHalted(Supplier<T> step) {
-        List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
-        network.pause(quorumBreakers);
+        List<NodeId> orderers = network.genesis().ordering().nodes();
+        network.pause(orderers);
         try {
             return step.get();
         } finally {
-            network.resume(quorumBreakers);
+            network.resume(orderers);
         }
     }
 

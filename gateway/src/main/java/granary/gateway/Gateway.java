@@ -137,7 +137,7 @@ public final class Gateway implements AutoCloseable {
             errors.addTo(javalin, keyReadiness::retryAfter);
             javalin.jetty.addConnector((jetty, http) -> connector(jetty, http, config.listen(), tls, connections));
             admission.addTo(javalin);
-            routes(services, credentials, config, tls, keyReadiness)
+            routes(services, credentials, config, tls, keyReadiness, revocations)
                     .forEach(routes -> routes.addTo(javalin.routes, admission));
         });
         // Left to itself, Javalin answers HEAD on any GET route with 200, and calls nothing.
@@ -198,7 +198,8 @@ public final class Gateway implements AutoCloseable {
     List<String> served() {
         return endpoints()
                 .filter(endpoint -> endpoint.method.isHttpMethod() && !endpoint.method.equals(HandlerType.HEAD))
-                .map(endpoint -> endpoint.method + " " + endpoint.path)
+                .map(endpoint ->
+                        endpoint.method + " " + endpoint.path.replace('<', '{').replace('>', '}'))
                 .toList();
     }
 
@@ -221,7 +222,8 @@ public final class Gateway implements AutoCloseable {
             Credentials credentials,
             GatewayConfig config,
             Optional<TlsIdentity> tls,
-            KeyReadiness keyReadiness) {
+            KeyReadiness keyReadiness,
+            Revocations revocations) {
         var accounts = new AccountCache(services.client());
         var scales = new AssetScaleCache(services.client(), accounts);
         Supplier<IbanTable> ibans = () -> IbanTable.read(config.ibans());
@@ -231,7 +233,8 @@ public final class Gateway implements AutoCloseable {
                         credentials.genesisFile(),
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client()),
-                        keyReadiness),
+                        keyReadiness,
+                        revocations),
                 new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),
                 new KeyRoutes(services),
                 new CorrespondentRoutes(

@@ -30,7 +30,7 @@ public interface Mandate {
     /** Notes that the file is about to wait for the gateway of a route's owner. */
     default void waitFor(URI owner) {}
 
-    /** Records these transfers or cancellations, before they are sent. */
+    /** Records these transfers, rejections or cancellations, before they are sent. */
     default void signed(List<TransactionKey> transactions) {}
 
     /** Notes that something is about to be sent, after which no failure may be reported as having done nothing. */

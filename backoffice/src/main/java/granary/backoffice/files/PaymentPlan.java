@@ -107,10 +107,8 @@ final class PaymentPlan {
         router.ownersOf(transfers).forEach(owner -> payer.mandate().waitFor(owner.url()));
         var signed = new ArrayList<>(
                 router.sign(transfers, body -> Objects.requireNonNull(signersOf.get(body.origin())), payer.timeLeft()));
-        if (!signed.isEmpty()) {
-            payer.mandate().signed(signed.stream().map(Transaction::key).toList());
-        }
         signed.addAll(attempt.signNotes(notes));
+        payer.mandate().signed(signed.stream().map(Transaction::key).toList());
         return signed;
     }
 

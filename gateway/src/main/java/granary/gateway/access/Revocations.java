@@ -71,13 +71,20 @@ public final class Revocations implements RevokedTokens {
             view = log.view(timeLeft);
         }
         if (!isRecent(view)) {
-            throw new TradeException(
-                    TradeException.Reason.UNANSWERED,
-                    ("the ledger's time is %+d s from the gateway's clock, so it cannot tell whether the token has been"
-                                    + " revoked. The ledger has halted, or that clock is wrong")
-                            .formatted((view.timeMillis() - System.currentTimeMillis()) / 1000));
+            throw new TradeException(TradeException.Reason.UNANSWERED, explainAge(view));
         }
         return view.find(keyOf(sha256)).isPresent();
+    }
+
+    /** Says why no token is served at present, if the log has been read and is too old for that. It never waits. */
+    public Optional<String> obstacle() {
+        return Optional.ofNullable(newest()).filter(view -> !isRecent(view)).map(Revocations::explainAge);
+    }
+
+    private static String explainAge(KeyView view) {
+        return ("the ledger's time is %+d s from the gateway's clock, so it cannot tell whether a token has been"
+                        + " revoked. The ledger has halted, or that clock is wrong")
+                .formatted((view.timeMillis() - System.currentTimeMillis()) / 1000);
     }
 
     private @Nullable KeyView newest() {

@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.answer.RangeReading;
 import granary.client.keys.KeyProgress;
+import granary.gateway.access.Revocations;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
@@ -30,7 +31,8 @@ public record AboutRoutes(
         Path genesisFile,
         Optional<Instant> certificateExpires,
         GatewayReadiness readiness,
-        KeyReadiness keys)
+        KeyReadiness keys,
+        Revocations revocations)
         implements RouteGroup {
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
@@ -49,15 +51,23 @@ public record AboutRoutes(
     }
 
     private void ready(ApiCall call) {
-        KeyProgress progress = keys.progress();
-        if (!progress.ready()) {
-            throw Problem.UNANSWERED.because(KeyReadiness.explain(progress));
-        } else if (!services.reads().hasFloor()) {
-            throw Problem.UNANSWERED.because("too few executors have answered since the gateway started");
+        Optional<String> obstacle = obstacleToPaying();
+        if (obstacle.isPresent()) {
+            throw Problem.UNANSWERED.because(obstacle.get());
         } else if (!readiness.check(call.elapsed()).join()) {
             throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
         }
         call.answer(Json.object().put("ready", true));
+    }
+
+    private Optional<String> obstacleToPaying() {
+        KeyProgress progress = keys.progress();
+        if (!progress.ready()) {
+            return Optional.of(KeyReadiness.explain(progress));
+        }
+        return services.reads().hasFloor()
+                ? revocations.obstacle()
+                : Optional.of("too few executors have answered since the gateway started");
     }
 
     private void health(ApiCall call) throws InterruptedException {
@@ -88,7 +98,7 @@ public record AboutRoutes(
         page.gauge(
                         "granary_gateway_ready",
                         "1 if it can pay, and its last check proved a fresh answer. Each scrape begins a check.")
-                .sample(progress.ready() && services.reads().hasFloor() && readiness.wasReady() ? 1 : 0);
+                .sample(obstacleToPaying().isEmpty() && readiness.wasReady() ? 1 : 0);
         page.gauge("granary_gateway_keys_read", "Uses of the member's payment keys that its cache has.")
                 .sample(progress.read());
         page.gauge("granary_gateway_keys_unread", "Uses of the member's payment keys that it has yet to read.")

@@ -37,12 +37,12 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
-        routes.get("/v1/keys/{key}", admission.admit(RequestClass.READING, this::status, "wait"));
-        routes.delete("/v1/keys/{key}", admission.admit(RequestClass.SIGNING, this::cancel, "wait"));
+        routes.get("/v1/keys/<key>", admission.admit(RequestClass.READING, this::status, "wait"));
+        routes.delete("/v1/keys/<key>", admission.admit(RequestClass.SIGNING, this::cancel, "wait"));
     }
 
     private void status(ApiCall call) throws InterruptedException, TimeoutException {
-        IdempotencyKey key = IdempotencyKey.of(call.path("key"));
+        IdempotencyKey key = IdempotencyKey.of(call.nameInPath("key"));
         services.reads().awaitOwnFloor(call::timeLeft);
         call.answer(
                 new KeyReport(services, call).describe(services.requestKeys().status(key, call::timeLeft)));
@@ -50,7 +50,7 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
 
     private void cancel(ApiCall call) throws InterruptedException, TimeoutException {
         RequestState state = services.requestKeys()
-                .cancel(IdempotencyKey.of(call.path("key")), call::timeLeft, new TokenCanceller(call));
+                .cancel(IdempotencyKey.of(call.nameInPath("key")), call::timeLeft, new TokenCanceller(call));
         call.endSending();
         ObjectNode json = new KeyReport(services, call).describe(state);
         if (!state.isSpentUnrun()) {

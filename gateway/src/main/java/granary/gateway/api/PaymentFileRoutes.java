@@ -43,8 +43,8 @@ import tools.jackson.databind.json.JsonMapper;
 public record PaymentFileRoutes(
         GatewayServices services, Wallet wallet, Supplier<IbanTable> ibans, RouteFile routeFile, FileLog log)
         implements RouteGroup {
-    private static final String MESSAGE = "/v1/payment-files/{message_id}";
-    private static final String PAYMENT = "/v1/accounts/{number}/end-to-end-ids/{end_to_end_id}";
+    private static final String MESSAGE = "/v1/payment-files/<message_id>";
+    private static final String PAYMENT = "/v1/accounts/{number}/end-to-end-ids/<end_to_end_id>";
 
     private record TokenMandate(ApiCall call, SpendingTotal spending) implements Mandate {
         TokenMandate(ApiCall call) {
@@ -81,8 +81,10 @@ public record PaymentFileRoutes(
             call.logSignatures(transactions);
         }
 
+        /** Taking a message id or rejecting a payment is as final as paying, and the body may have been slow. */
         @Override
         public void beginSending() {
+            call.requireStillAdmitted();
             call.beginSending();
         }
 
@@ -125,22 +127,22 @@ public record PaymentFileRoutes(
     }
 
     private void message(ApiCall call) {
-        MessageState found = enquiry(call).message(call.path("message_id"));
+        MessageState found = enquiry(call).message(call.nameInPath("message_id"));
         answerIfUsed(call, found.state(), shown(found.toJson(), found.height()), "no file has used this MsgId");
     }
 
     private void payment(ApiCall call) {
-        EndToEndState found = enquiry(call).payment(call.pathNumber("number"), call.path("end_to_end_id"));
+        EndToEndState found = enquiry(call).payment(call.pathNumber("number"), call.nameInPath("end_to_end_id"));
         answerIfUsed(call, found.state(), shown(found.toJson(), found.height()), "no file has paid this EndToEndId");
     }
 
     private void cancelMessage(ApiCall call) {
-        MessageState found = enquiry(call).cancelMessage(call.path("message_id"));
+        MessageState found = enquiry(call).cancelMessage(call.nameInPath("message_id"));
         answerIfCancelled(call, found.showsCancellation(), "file", shown(found.toJson(), found.height()));
     }
 
     private void cancelPayment(ApiCall call) {
-        EndToEndState found = enquiry(call).cancelPayment(call.pathNumber("number"), call.path("end_to_end_id"));
+        EndToEndState found = enquiry(call).cancelPayment(call.pathNumber("number"), call.nameInPath("end_to_end_id"));
         answerIfCancelled(
                 call, found.state() == KeyState.CANCELLED, "end_to_end", shown(found.toJson(), found.height()));
     }

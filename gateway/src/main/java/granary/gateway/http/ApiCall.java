@@ -104,6 +104,12 @@ public final class ApiCall {
         return admission.stillKnows(context, notes, this::timeLeft);
     }
 
+    public void requireStillAdmitted() {
+        if (!isStillAdmitted()) {
+            throw Problem.NO_TOKEN.because("that token has just been revoked, or has expired");
+        }
+    }
+
     /**
      * Logs which caller had these transactions signed. It must be called before the signatures are stored or shown, and
      * if it throws they must be discarded. The token is checked again, since a caller can take all its wait to
@@ -164,6 +170,18 @@ public final class ApiCall {
 
     public String path(String name) {
         return context.pathParam(name);
+    }
+
+    /**
+     * Returns the caller's name for something, which is the rest of the path and may have slashes. The router drops a
+     * last one, which may be the name's or may be not. A guess would look up or cancel another name.
+     */
+    public String nameInPath(String parameter) {
+        if (context.req().getRequestURI().endsWith("/")) {
+            throw Problem.BAD_REQUEST.because(
+                    "the path ends with a slash. If that is part of the name, write it as %2F");
+        }
+        return path(parameter);
     }
 
     public <T> T path(String name, Function<String, T> parse) {
@@ -288,9 +306,7 @@ public final class ApiCall {
     }
 
     private ObjectNode signatureLine(List<TransactionKey> signed, int hashDigits) {
-        if (!isStillAdmitted()) {
-            throw Problem.NO_TOKEN.because("that token has just been revoked, or has expired");
-        }
+        requireStillAdmitted();
         ObjectNode line = notes.line();
         ArrayNode transactions = line.putArray("transactions");
         signed.forEach(key -> transactions.add(
