@@ -1024,7 +1024,8 @@ A second reader found the first **stricter**, and the second **as strict** for t
 ## A bank's name, and a repeat's date
 
 `Pain001Test.aBanksNameCountsOnlyIfItHasNoCode` became `aFileIsTheSameWhileItsAgentsShowOneBic`. Its row for an agent with only the debtor's bank's name now expects another bank, since that was [B750](bugs/B750-a-bank-of-the-same-name.md).
-`BankFilesIT`'s repeat that is dated ahead now expects `DU04` with the words "this or another payment", for [B751](bugs/B751-next-months-rent-was-paid.md). No second reader has checked either yet.
+`BankFilesIT`'s repeat that is dated ahead now expects `DU04` with the words "this or another payment", for [B751](bugs/B751-next-months-rent-was-paid.md).
+A second reader found both **as strict**: the other three rows demand what they did, the row that changed demanded the bug, and the repeat still must not be paid or called unpaid.
 
 ## The echo and recovery from the logs
 
@@ -1064,22 +1065,32 @@ No second reader has checked these yet. `Paying` and `RacingRuns` run in `Settle
 The journal and its detectors are gone, and so are `KeyMarkTest`, `GatewayTest`'s tests of the chosen journal and of `id:` keys, and the gateway's part of `UnreadableDataIT`.
 `ReplicasIT` and `ReplicasUnderFaultsIT` demand the first answer from restored, cloned and emptied folders. `RevocationTest` replaces `GatewayAccessTest`'s tests of marks and of the machine's memory.
 `GatewayIT.aBulkThatRanWhileTheGatewayWasDeadIsNotPaidAgain` became two tests, of a transfer that runs and of a bulk that is opened meanwhile, since no transfer of a bulk is sent before its opening is saved.
-`GatewayIT` no longer reads a floor from the disk, so `StaleExecutorsIT` alone shows that the floor binds after a kill. No second reader has checked these yet.
+`GatewayIT` no longer reads a floor from the disk, so `StaleExecutorsIT` alone shows that the floor binds after a kill.
+
+A second reader found these **weaker in two ways, now mended**. `UnreadableDataIT` had also lost its check of the gateway's unit, which hid [B800](bugs/B800-a-gateway-restarted-for-ever.md).
+And no test retried a routed payment from a lost folder once its route was spent or frozen, as `LostCacheIT` now does. The rest is as strict, but for two changes of the product:
+a retry's receipt may have a newer seal, and a token outlives its folder's cache.
+
+`GatewayKeysIT.nothingRunsAfterItsDeadlineThoughItWasSentBefore` paused two of four orderers. One of the others once proposed the transfer 2.8 s before its deadline,
+so it rightly settled. The test now pauses all four, and demands the same. No second reader has checked that yet.
 
 ## The payment journal's own tests
 
 `JournalTest`, `JournalRecoveryTest` (with the marks of B85 and B86), `JournalPlaceTest`, `MachineMemoryTest`, `PageThrottleTest` and `ReplacedWorkingFolderTest` went with the code that they tested.
 Their promise, that no copy of a payer's disk pays twice, is now in `PaymentKeysTest` and in the tests of replicas and runs on real processes.
+A second reader found that **as strict**. Racing callers, damaged files, an unsigned request's key, a displaced id, a stranger's copy, and the kept refusals and expiries each have a successor.
+The other tests were of the detectors themselves.
 
 ## Bank files without a journal
 
-No second reader has checked these yet.
+A second reader found these **weaker in three ways, now mended**. `LostCacheIT` takes the cache from under a running gateway, as the two tests of a missing journal did. It also demands,
+after a loss, `DU01` for parts of a file, the same report from `--check`, and a refusal that outlasts both later funds and another file's payment. The file that puts off a payment is tested again.
 
 | Gone | In its place |
 |---|---|
 | `FileJournalTest`, `PaymentFingerprintsTest`, `BankFilesIT`'s two tests of a missing journal, and the files' cases of `RestoredJournalsIT` | `BankFileReplicasIT`: with deleted and old caches, kills and a moved IBAN, every answer to a file is the same, and matches the payee's statement. `OldBankFilesIT` has the ids' fingerprints |
 | `aPaymentWhoseOutcomeIsUnknownIsNotSignedAgainForAnotherFile` | `aPaymentWhoseOutcomeIsUnknownIsPaidByOnlyOneOfItsFiles`. Both files are now pending, and the balance is the same |
-| `aFileThatPutsOffAPendingPaymentDoesNotSendIt` | Nothing: no file can send another's transaction, since none is stored |
+| `aFileThatPutsOffAPendingPaymentDoesNotSendIt` | A test of that name in `BankFileEnquiriesIT` |
 | The half of `whatExpiredOrWasRefusedStays...` about `AB03` | `BankFileEnquiriesIT`: a pending file is finished or cancelled elsewhere, and a rejection outlasts its cause |
 | `AM04` for an IBAN's next holder that reuses an id by number | `DU04`, which is stricter |
 
