@@ -1114,3 +1114,8 @@ With [the echo](echo.md), saving needs nine executors, and only confirmed blocks
 | `FloodAndPauseTest` was marked for [B666](bugs/B666-a-backlog-behind-silent-holders.md) | It passes unchanged, and so lost its mark. The bug has no fix |
 | `SilentSourcesTest` silenced the two orderers that an executor asks | It asks four, and all four are silenced |
 | `CatchUpTest.answerThatIsTooLong…` demanded that two parts arrive in order, which links do not promise | It sorts them by their numbers first |
+
+## A command whose two executors are down
+
+`MemberCommandsIT.commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown` killed two of four executors, which now stops saving. One is killed, and the command is given a dead address for the other,
+so it still reaches neither. It awaits a second reader.

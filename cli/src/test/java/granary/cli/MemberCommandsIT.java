@@ -156,12 +156,31 @@ class MemberCommandsIT {
     }
 
     @Test
-    void commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown() {
-        network.kill(GranaryClient.firstChoices(network.genesis(), 9).stream()
+    void commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown() throws IOException {
+        List<NodeId> dialled = GranaryClient.firstChoices(network.genesis(), 9).stream()
                 .filter(node -> node.layer() == Layer.EXECUTION)
-                .toList());
+                .toList();
+        // Saving needs three of the four, so the second is down only for the command, which dials the first one's port.
+        String genesis = Files.readString(network.genesisFile());
+        String misled = genesis.replace(portOf(dialled.getLast()), portOf(dialled.getFirst()));
+        assertThat(misled).isNotEqualTo(genesis);
+        network.kill(List.of(dialled.getFirst()));
+        try {
+            Files.writeString(network.genesisFile(), misled);
 
-        transfer("--from 9 --to 10 --amount 1").json(ExitCode.DONE);
+            transfer("--from 9 --to 10 --amount 1").json(ExitCode.DONE);
+        } finally {
+            Files.writeString(network.genesisFile(), genesis);
+        }
+    }
+
+    private String portOf(NodeId executor) {
+        return "\"port\" : %d\n"
+                .formatted(network.genesis()
+                        .execution()
+                        .seats()
+                        .get(executor.index())
+                        .port());
     }
 
     @Test
