@@ -4,6 +4,8 @@ import hashlib
 import os
 import shutil
 import time
+from pathlib import Path
+from random import Random
 
 LOG_BLOCK_BYTES = 32768
 LOG_HEADER_BYTES = 7
@@ -30,7 +32,7 @@ def fingerprint(folder):
     return hashlib.sha256(repr([(file, hashlib.sha256(file.read_bytes()).digest()) for file in files_under(folder)]).encode()).hexdigest()
 
 
-def damage(folder, dice):
+def damage(folder: Path, dice: Random) -> tuple[Path | None, str]:
     """Deletes, cuts or alters one file, most often near its end, where the newest writes are. Gives the file and the story."""
     files = [file for file in files_under(folder) if file.stat().st_size and not file.name.startswith("LOG")]
     if not files:
@@ -66,7 +68,7 @@ def records_in(content):
     return starts, at == len(content) and kind in (1, 4)
 
 
-def tear_tail(store, dice):
+def tear_tail(store: Path, dice: Random) -> bool:
     """Ends the newest log as ext4 does when the power fails during a sync: with the start of a write that was never confirmed,
     and zeros from a page's boundary. No synced byte is touched."""
     logs = sorted(store.glob("*.log"))

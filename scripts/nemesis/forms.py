@@ -67,7 +67,7 @@ def signers_in(receipt):
     return [signed[29 + 32 * index:][:32].hex() for index in range(signed[28])]
 
 
-def pain_001(name, payments):
+def pain_001(name: str, payments: dict[str, list[list[object]]]) -> str:
     def block(ref, payer, payee, amount):
         return (f"<PmtInf><PmtInfId>{ref}</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>2020-01-01</Dt></ReqdExctnDt><Dbtr><Nm>D</Nm></Dbtr>"
                 f"<DbtrAcct><Id><Othr><Id>{payer}</Id></Othr></Id></DbtrAcct><DbtrAgt><FinInstnId><Nm>B</Nm></FinInstnId></DbtrAgt>"
@@ -79,7 +79,7 @@ def pain_001(name, payments):
             + "".join(block(ref, *operations[0][1:]) for ref, operations in payments.items()) + "</CstmrCdtTrfInitn></Document>")
 
 
-def pain_002(text):
+def pain_002(text: str) -> list[Result]:
     results = []
     for row in ElementTree.fromstring(text).iterfind(".//{*}TxInfAndSts"):
         code, found = row.findtext(".//{*}Cd") or row.findtext("{*}TxSts"), row.findtext("{*}AcctSvcrRef")

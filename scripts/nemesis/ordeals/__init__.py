@@ -3,7 +3,7 @@
 The random callers and the stories go on meanwhile.
 """
 
-from . import gateway, lanes, links, quiet, routes
+from . import gateway, lanes, links, quiet, routes, starts
 
 # The ordeals of one row run one after another, and the rows of a round side by side. The second round strikes the nodes themselves.
 ROUNDS = [
@@ -12,4 +12,4 @@ ROUNDS = [
     [[lanes.crowded_lane, lanes.partly_suspended_lane, lanes.heavy_frames, links.stranger_at_a_node, links.slow_network]],
 ]
 # These run one after another once every request and story has ended, since they measure waits and bytes.
-IN_THE_QUIET = [quiet.small_certificates, quiet.bounded_wait, quiet.unordered_pieces]
+IN_THE_QUIET = [quiet.small_certificates, quiet.bounded_wait, starts.prompt_start, quiet.unordered_pieces]

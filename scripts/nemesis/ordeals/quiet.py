@@ -55,7 +55,7 @@ def small_certificates(story, _):
         story.bound(check, f"more bytes at {node}, for {padding} of padding", growth[node], padding / 8, bare=dict(bare[node]), padded=dict(padded[node]))
 
 
-def processor_ticks():
+def processor_ticks() -> Counter[str]:
     ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
     return Counter(idle=ticks[3], all=sum(ticks))
 

@@ -1,0 +1,75 @@
+"""A whole layer loses its disks at once, under load. No saved transfer may be lost, and the ledger must go on."""
+
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from typing import Any
+
+import disks
+
+DISASTERS = ("wipe-ordering", "wipe-execution")
+
+
+class Disasters:
+    def __init__(self, nemesis: Any, demand: Callable[[str, Callable[[], bool]], bool]) -> None:
+        self.nemesis, self.network, self.recorder, self.dice, self.demand = nemesis, nemesis.network, nemesis.recorder, nemesis.dice, demand
+        self.orderers: list[str] = nemesis.committees.of["ordering"]
+        self.executors: list[str] = nemesis.committees.of["execution"]
+
+    def strike(self, name: str) -> None:
+        """Every node must be ready before."""
+        self.recorder.say("phase", name=f"disaster {name}")
+        self.kill(self.executors)
+        if name == "wipe-execution":
+            self.recorder.note("disaster", name=name)
+            self.wipe(self.executors, has_mark=self.dice.random() < 0.5)
+            self.start(self.executors)
+            return
+        # Meanwhile the orderers finalize blocks that only storage nodes see.
+        time.sleep(self.dice.choice([0, 0.5, 3]))
+        self.kill(self.orderers)
+        self.recorder.note("disaster", name=name)
+        for executor in self.executors:
+            disks.tear_tail(self.nemesis.data(executor) / "db", self.dice)
+        self.wipe(self.orderers, has_mark=False)
+        self.start(self.executors + self.orderers)
+        self.recover()
+
+    def kill(self, nodes: list[str]) -> None:
+        self.nemesis.log("SIGKILL", nodes)
+        for node in nodes:
+            self.network.processes[node].stop()
+
+    def start(self, nodes: list[str]) -> None:
+        for node in nodes:
+            self.network.processes[node].start()
+
+    def wipe(self, nodes: list[str], has_mark: bool) -> None:
+        for node in nodes:
+            self.nemesis.set_aside(node)
+            for mark in [] if has_mark else self.network.home(node).glob("mark/*"):
+                mark.unlink()
+            self.recorder.note("disk", node=node, how="wipe", detail="data" if has_mark else "data and mark")
+
+    def recover(self) -> None:
+        """The steps of docs/operations.md. The last of them destroys the orderers' backups."""
+        network = self.network
+        self.demand("wiped orderers start", lambda: all(network.ask_operator_port(node, "/ready")[0] for node in self.orderers))
+        reports, survey = [network.out / f"report-{node.replace(':', '-')}.json" for node in self.orderers], network.out / "survey.json"
+        for node in self.orderers:
+            network.processes[node].stop(signal.SIGTERM)
+        for node, report in zip(self.orderers, reports):
+            self.operate("report", "--config", network.home(node) / "node.toml", "--out", report)
+        self.demand("the survey ends", lambda: bool(network.granary("node", "survey", "--out", survey, *reports)[0] == 0))
+        for node in self.orderers:
+            self.operate("recover", "--config", network.home(node) / "node.toml", "--survey", survey, *reports)
+            while self.nemesis.copies[node]:
+                shutil.rmtree(self.nemesis.copies[node].pop())
+        self.start(self.orderers)
+        for file in (*reports, survey):
+            file.unlink(missing_ok=True)
+
+    def operate(self, *words: object) -> None:
+        code, printed = self.network.granary("node", *words)
+        self.recorder.note("step", check="disaster-loses-nothing", story="recovery", what=words[0], got=code, lawful=[0], evidence=str(printed)[:500])
