@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -28,12 +29,14 @@ class Fleet:
         self.story, self.is_calm = story, threading.Event()
         self.gateways: list[Any] = [story.office(MEMBER, seed) for _ in range(COUNT)]
         self.folders: list[Any] = [story.office(MEMBER, seed) for _ in range(COUNT)]
-        first = self.gateways[0]
-        first.start()
-        for gateway in self.gateways[1:]:
+        for gateway in self.gateways:
             (gateway.folder / "gateway").mkdir(mode=0o700)
-            shutil.copy(first.folder / "gateway/token", gateway.folder / "gateway")
-            gateway.start()
+            shutil.copy(story.network.folder / "gateway/token", gateway.folder / "gateway")
+        with ThreadPoolExecutor(COUNT) as pool:
+            list(pool.map(self.start, self.gateways))
+
+    def start(self, gateway: Any) -> None:
+        self.story.step("gateway-starts-rightly", "a replica's start", gateway.start(), "listening", log=gateway.last_words())
 
     def log(self, what: str, office: Any) -> None:
         self.story.recorder.note("fault", what=f"replica: {what}", targets=[office.folder.name])
@@ -76,7 +79,7 @@ class Fleet:
         else:
             gateway.stop(signal.Signals[how])
             self.harm(gateway, self.gateways, "gateway/keys", dice)
-            self.story.step("gateway-starts-rightly", "a replica's start", gateway.start(), "listening", log=gateway.last_words())
+            self.start(gateway)
 
     def expect_alive(self, gateway: Any) -> None:
         self.story.step("gateway-survives", "a replica's exit code", gateway.child.poll(), None, log=gateway.last_words())

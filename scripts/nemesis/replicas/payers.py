@@ -9,7 +9,7 @@ from dataclasses import asdict
 from functools import partial
 from typing import Any
 
-from .fleet import MEMBER, Fleet
+from .fleet import COUNT, MEMBER, Fleet
 from .subjects import Json, Payment, Row, Subject
 
 ASSET = f"SIDE@{MEMBER}"
@@ -22,7 +22,7 @@ class Payers:
     def __init__(self, story: Any) -> None:
         self.story, self.recorder = story, story.recorder
         self.subjects: list[Subject] = []
-        self.folder_locks = [threading.Lock() for _ in range(3)]
+        self.folder_locks = [threading.Lock() for _ in range(COUNT)]
         self.has_ended = False
 
     def start(self) -> None:
@@ -89,7 +89,7 @@ class Payers:
             path, body, key = subject.request(variant)
             status, answer = gateway.http(f"{path}?wait={wait}", body, key, timeout=timeout)
         elif action == "look":
-            status, answer = gateway.http(f"{subject.path()}?wait={wait}&floor={floor}", timeout=timeout)
+            status, answer = gateway.http(f"{subject.path()}?wait={wait}", timeout=timeout)
         else:
             status, answer = gateway.http(f"{subject.path()}?wait={wait}", method="DELETE", timeout=timeout)
         rows, answer = (subject.rows_of_report(answer), {}) if isinstance(answer, str) else (subject.rows_of_json(answer), answer)
@@ -124,7 +124,7 @@ class Payers:
         action = dice.choices(["pay", "look", "cancel"], [8 * (subject.kind in ("transfer", "bulk", "file")), 2, 1])[0]
         variant = dice.randrange(len(subject.variants)) if action == "pay" else None
         timeout = dice.choices([12, dice.uniform(0.02, 0.6)], [5, 1])[0]
-        return partial(self.by_gateway, subject, action, dice.choice(self.fleet.gateways), variant, dice.choice([0, 1, 5, 5]), timeout)
+        return partial(self.by_gateway, subject, action, dice.choice(self.fleet.gateways), variant, dice.choice([1, 1, 5, 5]), timeout)
 
     def call_gateways(self, dice: random.Random) -> None:
         earlier = [it for it in self.subjects[-dice.choice([30, 10 ** 6]):] if not it.is_run()]

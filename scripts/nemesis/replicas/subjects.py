@@ -27,7 +27,7 @@ class Row(NamedTuple):
 
 @dataclass(eq=False)
 class Subject:
-    """Its kind is `transfer`, `bulk`, `file`, `end-to-end`, `run` or `unnamed run`."""
+    """Its kind is `transfer`, `bulk`, `file`, `end-to-end`, `run` or `unnamed run`. Its floor is the highest height that any replica has told of it."""
 
     kind: str
     name: str
