@@ -22,4 +22,4 @@ A lying executor can make an orderer read frames of 4 MiB, within its quota, as 
 
 ## Tests
 
-`InboundPolicyTest` fails without the fix. The short run of `nemesis` in CI now wipes all orderers.
+`InboundPolicyTest` has the limit, and `scripts/nemesis/run --disaster wipe-ordering` the whole recovery.

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -16,9 +17,13 @@ class Disasters:
         self.nemesis, self.network, self.recorder, self.dice, self.demand = nemesis, nemesis.network, nemesis.recorder, nemesis.dice, demand
         self.orderers: list[str] = nemesis.committees.of["ordering"]
         self.executors: list[str] = nemesis.committees.of["execution"]
+        self.kept_before = self.pieces_kept()
+
+    def pieces_kept(self) -> Counter[str]:
+        return Counter({node: int(self.network.metrics_by_label(node, "pieces_total")["kept"]) for node in self.nemesis.committees.of["storage"]})
 
     def strike(self, name: str) -> None:
-        """Every node must be ready before."""
+        """Every node must be ready, and a payment that is newer than this object must have been saved."""
         self.recorder.say("phase", name=f"disaster {name}")
         self.kill(self.executors)
         if name == "wipe-execution":
@@ -29,7 +34,8 @@ class Disasters:
         # Meanwhile the orderers finalize blocks that only storage nodes see.
         time.sleep(self.dice.choice([0, 0.5, 3]))
         self.kill(self.orderers)
-        self.recorder.note("disaster", name=name)
+        # A holder keeps the pieces of blocks that the recovery gives up, and those blocks are newer than that payment.
+        self.recorder.note("disaster", name=name, most_given_up=max((self.pieces_kept() - self.kept_before).values(), default=0))
         for executor in self.executors:
             disks.tear_tail(self.nemesis.data(executor) / "db", self.dice)
         self.wipe(self.orderers, has_mark=False)

@@ -90,6 +90,7 @@ class NodeJudge:
     def disks(self):
         batches = max((event["printed"].get("batches", 0) - event["printed"].get("void_batches", 0) for event in self.events["audit"]), default=0)
         ordered = max((event["printed"].get("batches", 0) for event in self.events["audit"]), default=0)
+        ordered += sum(event.get("most_given_up", 0) for event in self.events["disaster"])
         for event in self.events["inspect"]:
             node, printed = event["node"], event["printed"]
             self.check("inspect-is-harmless", not event["changed"] and (event["code"] == 0 or event["lost"] not in (None, "late mount")), event)
