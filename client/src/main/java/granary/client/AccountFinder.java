@@ -35,11 +35,14 @@ import java.util.stream.Stream;
  * caller that caches every account that it is given. This class is thread-safe.
  */
 public final class AccountFinder {
+    /** A range of the register has two to the power of this many leaves. */
     private static final int RANGE_LEVEL = 10;
     /** A range costs about as much as this many single reads, each of which has a path and a seal of its own. */
     private static final int WORTH_A_RANGE = 12;
 
+    /** The ranges that are read at once. */
     private static final int RANGES_AT_ONCE = 8;
+    /** The single accounts that are read at once. */
     private static final int READS_AT_ONCE = 256;
 
     private final BiFunction<Long, Duration, CompletableFuture<AccountReading>> readAccount;

@@ -63,10 +63,13 @@ import java.util.function.Predicate;
  * only on its own thread, where it also runs each callback, exactly once. Applications use {@link GranaryClient}.
  */
 public final class ClientMachine implements Machine {
-    /** This cap keeps sums of times far from overflow. */
+    /** The longest timeout that a caller can have. This cap keeps sums of times far from overflow. */
     private static final long MAX_TIMEOUT_MILLIS = 1L << 40;
 
-    /** Every executor has the key logs, and only some have the index, so each has its own failover and request numbers. */
+    /**
+     * Requests for key logs are numbered from here, apart from those for entries. Every executor has the key logs, and
+     * only some have the index, so each has its own failover and request numbers.
+     */
     private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
 
     private final Host host;

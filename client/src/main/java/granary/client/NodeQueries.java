@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * what no honest node would.
  */
 public record NodeQueries(OperatorClient operator, Verifier verifier) {
-    /** This limit is far above what an honest node keeps. */
+    /** The most items of evidence that are fetched from one node. This limit is far above what an honest node keeps. */
     private static final int MAX_EVIDENCE_ITEMS = 4096;
 
     /** Fetches the attestations that the executor signed and still has, from this height up. */

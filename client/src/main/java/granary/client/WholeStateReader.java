@@ -18,7 +18,9 @@ import java.util.stream.IntStream;
  * again, until one root covers them all.
  */
 final class WholeStateReader {
-    /** A page is half a megabyte, so only a few are asked for at once. */
+    /**
+     * The pages of the register that are read at once. A page is half a megabyte, so only a few are asked for at once.
+     */
     private static final int READS_AT_ONCE = 4;
 
     private final Function<LeafRange, CompletableFuture<RangeReading>> read;

@@ -61,6 +61,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ExecutionNode implements NodeMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutionNode.class);
+    /** How often an executor repeats its echo and does its other periodic work. */
     private static final long TICK_MILLIS = 250;
 
     private final Host host;

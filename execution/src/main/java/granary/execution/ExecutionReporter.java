@@ -7,7 +7,10 @@ import granary.protocol.port.Host;
 
 /** Reports an executor's progress to the orderers. They act on a report only when enough executors agree. */
 final class ExecutionReporter {
-    /** Backpressure can stop the chain, so a report that was lost must be repeated although the height stands still. */
+    /**
+     * How often an executor repeats its height to the orderers. Backpressure can stop the chain, so a report that was
+     * lost must be repeated although the height stands still.
+     */
     private static final long REPEAT_MILLIS = 2000;
 
     /** Progress is reported after this much weight has run. It is a small part of the backpressure window. */

@@ -34,15 +34,21 @@ public record HeapRequirement(
         int members,
         int executors) {
     /**
-     * The worst case is an id with a high origin, in a table that has just doubled and whose slots then take twice
-     * their size in heap regions.
+     * The heap that is reserved for each id in the window. The worst case is an id with a high origin, in a table that
+     * has just doubled and whose slots then take twice their size in heap regions.
      */
     static final long BYTES_PER_ID = 90;
 
-    /** The worst case is an account with eight keys and the longest asset code, with its tree nodes and index item. */
+    /**
+     * The heap that is reserved for each account. The worst case is an account with eight keys and the longest asset
+     * code, with its tree nodes and index item.
+     */
     static final long BYTES_PER_ACCOUNT = 500;
 
-    /** This includes the hold's place in a queue, and a key index whose runs are as sparse as they can be. */
+    /**
+     * The heap that is reserved for each hold. This includes the hold's place in a queue, and a key index whose runs
+     * are as sparse as they can be.
+     */
     static final long BYTES_PER_HOLD = 640;
 
     /**
@@ -51,19 +57,24 @@ public record HeapRequirement(
      */
     private static final long LEAST_BYTES_PER_OPENING = 52;
 
+    /** The size of a founding account with the most keys. The file of those accounts stays in memory. */
     private static final long MOST_BYTES_PER_OPENING =
             LEAST_BYTES_PER_OPENING + (Keyring.MAX_KEYS - 1L) * PublicKey.BYTES;
 
-    /** For its weight, the largest use of payment keys has one key and the longest detail. */
+    /**
+     * The heap that is reserved for each use of payment keys that may be waiting for the disk. For its weight, the
+     * largest use of payment keys has one key and the longest detail.
+     */
     private static final long BYTES_PER_USE = KeyUse.MIN_BYTES + Claim.MAX_DETAIL_BYTES;
 
     /** This covers a lane's prefetched batches, a member's assets, and its share of the watches and reads. */
     private static final long BYTES_PER_MEMBER = 8L << 20;
 
     /**
-     * The sum of the fixed bounds, in MiB: what recent blocks changed and the next checkpoints' patches 320, the undo
-     * log 192, results that are recent or not yet indexed 160, borrowed watches 96, forwarded pieces 80, blocks on
-     * their way in 64, the index's queue and state sync 112.
+     * The heap that is reserved for everything with a fixed bound. The sum of the fixed bounds, in MiB: what recent
+     * blocks changed and the next checkpoints' patches 320, the undo log 192, results that are recent or not yet
+     * indexed 160, borrowed watches 96, forwarded pieces 80, blocks on their way in 64, the index's queue and state
+     * sync 112.
      */
     private static final long WORKING_BYTES = 1024L << 20;
 

@@ -31,6 +31,10 @@ import java.util.function.Function;
 
 /** Verifies executors' replies about transactions, and turns them into answers. Nothing else decides an outcome. */
 public final class OutcomeResolver<I extends OutcomeQuery> {
+    /**
+     * How often, at most, one executor's unproven claim makes the client ask all of them while the id's window is not
+     * about to close.
+     */
     private static final long FOLLOW_UP_MILLIS = 2000;
 
     private final Verifier verifier;

@@ -34,10 +34,15 @@ import java.util.function.Predicate;
  * fast as its {@link OwedResults} allow, so that a slow link does not fill with copies.
  */
 public final class TransactionWatcher implements OpenOutcomeQueries<TransactionWatcher.Watched> {
-    /** This limit plus the send window is within a member's quota of watches, so watching never crowds out paying. */
+    /**
+     * The transactions of others that may be watched at executors at once. This limit plus the send window is within a
+     * member's quota of watches, so watching never crowds out paying.
+     */
     public static final int MAX_WATCHED = 8192;
 
+    /** How often the watches are reviewed. */
     private static final long TICK_MILLIS = 50;
+    /** The first wait before more executors are asked. It then backs off. */
     private static final long FIRST_TIMEOUT_MILLIS = 500;
 
     private record Caller(long deadlineMillis, Consumer<Answer> answer) {}

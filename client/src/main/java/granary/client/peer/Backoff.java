@@ -2,6 +2,7 @@ package granary.client.peer;
 
 /** Lengthens the wait between the tries of one request. */
 public final class Backoff {
+    /** The longest wait that is learned or backed off to. */
     public static final long MAX_MILLIS = 5000;
 
     private Backoff() {}

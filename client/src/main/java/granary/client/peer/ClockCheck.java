@@ -14,7 +14,9 @@ import java.util.TreeMap;
  * and decides nothing.
  */
 public final class ClockCheck {
+    /** How far the clock may be from every executor's seals before it is named as a cause of failed calls. */
     private static final long TOLERANCE_MILLIS = 5000;
+    /** How long an executor's last seal counts as evidence about the clock. */
     private static final long MEMORY_MILLIS = 30_000;
 
     private record Heard(long steadyMillis, long sealMillis, long leadMillis) {}

@@ -24,6 +24,7 @@ import java.util.function.ToLongFunction;
 
 /** Estimates the bytes of heap that a decoded reply holds. Every list whose length the sender chooses is counted. */
 public final class DecodedSize {
+    /** What each hash of a path counts for, in a reply that waits for its check. */
     private static final long HASH_BYTES = 56;
 
     /** This covers a key, a signature, or an asset's id with its code. */

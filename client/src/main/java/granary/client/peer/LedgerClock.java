@@ -12,12 +12,19 @@ import granary.protocol.verify.Verified;
 public final class LedgerClock {
     public static final long NEVER = Long.MIN_VALUE / 2;
 
+    /** A seal this close to the client's wall clock counts as agreeing with it. */
     private static final long AGREEMENT_MILLIS = 1000;
 
-    /** Even an idle ledger seals a block each second. */
+    /**
+     * For how long after the last seal the client's knowledge of ledger time counts as current. Even an idle ledger
+     * seals a block each second.
+     */
     private static final long CURRENT_MILLIS = 2500;
 
-    /** From a block's proposal to its seal's arrival there are six messages, each of up to four seconds. */
+    /**
+     * While blocks are slow, how far the wall clock may put the estimate of ledger time ahead of what the seals show.
+     * From a block's proposal to its seal's arrival there are six messages, each of up to four seconds.
+     */
     private static final long MAX_TRAVEL_MILLIS = 24_000;
 
     private final Clock clock;

@@ -10,16 +10,27 @@ import java.util.Deque;
  * not, as on a slow link. An executor that lies or is silent changes no window but its own.
  */
 public final class OwedResults {
+    /** The results of late parcels that an executor may owe at first. It doubles with each round of prompt answers. */
     private static final int FIRST_KEYS = 512;
+    /**
+     * What an executor's window falls to while its answers miss the receipt deadline. It also starts from this for
+     * others' transactions, and at the executors that are kept for reads.
+     */
     private static final int LEAST_KEYS = 64;
 
-    /** This is longer than the bound on the wait, so an honest executor is this late only if its link is too slow. */
+    /**
+     * An executor that owes no older result is asked at once about hidden parcels, up to the member's reservation. This
+     * is longer than the bound on the wait, so an honest executor is this late only if its link is too slow.
+     */
     private static final long BEHIND_MILLIS = 5000;
 
     /** A watch that has had no answer for this long is taken to be lost. */
     private static final long LOST_MILLIS = 10_000;
 
-    /** A window that has not been used for this long says nothing about the link any more. */
+    /**
+     * An executor that has not been asked for this long starts from the first window. One that is kept for reads counts
+     * as late for as long. A window that has not been used for this long says nothing about the link any more.
+     */
     private static final long FORGET_MILLIS = 30_000;
 
     private static final class Watch {

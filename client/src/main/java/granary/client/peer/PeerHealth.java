@@ -13,6 +13,7 @@ public final class PeerHealth {
     /** A new client waits this long for the nodes it prefers, or it would use whichever connected first. */
     private static final long DIALLING_MILLIS = 1000;
 
+    /** For how long a node that sent something false is not used. */
     private static final long BANNED_MILLIS = 10_000;
 
     private final Host host;

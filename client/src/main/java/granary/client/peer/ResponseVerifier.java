@@ -26,14 +26,16 @@ import org.jspecify.annotations.Nullable;
  * no seal is verified twice. Peers take turns, so a Byzantine peer delays an honest reply by only one check.
  */
 public final class ResponseVerifier {
-    /** The {@link DecodedSize} of the replies that may wait, from one peer and from all. Four peers cannot fill it. */
+    /** The {@link DecodedSize} of the replies that may wait from one peer. Four peers cannot fill the total. */
     private static final long MAX_BYTES_PER_PEER = 20 << 20;
 
+    /** The heap that all peers' unchecked answers together may hold. */
     private static final long MAX_BYTES = 100 << 20;
 
-    /** This covers a waiting check itself, and a reply as small as one signature. */
+    /** The least that a reply counts for. It covers a waiting check itself, and a reply as small as one signature. */
     private static final long BASE_BYTES = 512;
 
+    /** The verified seals that are remembered. */
     private static final int SEALS_KEPT = 32;
 
     /** Starts a check when its turn has come, or returns false if it is no longer wanted. */

@@ -13,7 +13,10 @@ import java.util.Map;
  * asked for must not slow its link. New results would wait behind it and be late, which brings still more copies.
  */
 public final class WatchCounter implements Network {
-    /** A repeated watch may get no answer of its own, so the count must be capped. This is twice a member's quota. */
+    /**
+     * The most answers to watches that one executor may still send without slowing its link. A repeated watch may get
+     * no answer of its own, so the count must be capped. This is twice a member's quota.
+     */
     private static final int MAX_UNANSWERED = 65_536;
 
     private final Network network;

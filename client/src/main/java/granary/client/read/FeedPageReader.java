@@ -23,10 +23,15 @@ import java.util.function.Consumer;
 
 /** Fetches and verifies pages of a member's feed, under the same rules of freshness as any other read. */
 public final class FeedPageReader {
+    /** A page that is expected to have no more entries than this is not long. */
     private static final int SHORT_PAGE_ENTRIES = 64;
+    /** The cursor of the empty page that renews a total. */
     private static final long BEYOND_THE_END = Long.MAX_VALUE;
 
-    /** A feed may have grown by many pages since a total that is older than this. */
+    /**
+     * An older total of a feed does not make a page short, unless its reader waits for news. If such a page finds no
+     * room, the total is renewed. A feed may have grown by many pages since a total that is older than this.
+     */
     private static final long RECENT_MILLIS = 2000;
 
     private record Total(long entries, long seenMillis) {}

@@ -32,12 +32,16 @@ import org.jspecify.annotations.Nullable;
  * the time of the fastest indexer's last one. A Byzantine indexer cannot raise that time while an honest one is faster.
  */
 public final class IndexerClient {
+    /** The first pause after every executor has been tried. It then backs off. */
     private static final long BETWEEN_LAPS_MILLIS = 250;
 
     /** How often a query that finds no room looks again. It also does so whenever a reply comes. */
     private static final long RECHECK_MILLIS = 200;
 
-    /** A page with fewer entries says little about what the link carries. */
+    /**
+     * The fewest entries of a page whose time counts. A page with fewer entries says little about what the link
+     * carries.
+     */
     private static final int TIMED_ENTRIES = FeedPage.FULL / 4;
 
     private static final class Open<T> {

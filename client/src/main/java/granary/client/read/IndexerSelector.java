@@ -20,6 +20,7 @@ import java.util.function.Predicate;
  * can thus gets only its share of the queries. Executors that could not or did not answer are asked last for a while.
  */
 final class IndexerSelector {
+    /** For how long an executor that gave no entries is asked last. */
     private static final long REST_MILLIS = 30_000;
 
     private final Clock clock;

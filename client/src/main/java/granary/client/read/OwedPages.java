@@ -18,13 +18,23 @@ import org.jspecify.annotations.Nullable;
  * indexer answers in order, so once it has answered a later request, the earlier ones will bring nothing.
  */
 final class OwedPages {
+    /**
+     * An indexer that is this late with a request is asked for nothing more. It is also the least wait before the next
+     * is asked.
+     */
     static final long LATE_MILLIS = 600;
 
-    /** This is half of the requests that an executor will hold for a member. */
+    /**
+     * The queries for entries that may be open, and the requests that one indexer may owe. This is half of the requests
+     * that an executor will hold for a member.
+     */
     static final int MAX_REQUESTS = 128;
 
+    /** The most long pages that one indexer may owe. It may owe only one unless its last took 300 ms or less. */
     private static final int MAX_LONG_PAGES = 8;
+    /** How often a late indexer is asked for an empty page, whose answer shows that the earlier requests were lost. */
     private static final long PROBE_MILLIS = 2000;
+    /** For how long the time of an indexer's last long page is remembered. */
     private static final long FORGET_MILLIS = 30_000;
 
     private record Request(boolean isShort, long floorHeight, long askedMillis, long lateMillis) {}

@@ -20,10 +20,13 @@ final class OwedReplies {
     /** An executor drops a read after this long. The time that its last reply took is remembered for as long. */
     private static final long FORGET_MILLIS = 10_000;
 
-    /** A seal and a path are about as long as this many leaves. */
+    /** What a reply counts for besides its leaves. A seal and a path are about as long as this many leaves. */
     private static final int LEAVES_PER_REPLY = 16;
 
-    /** An executor that has sent no reply for this long is taken to have no more on their way. */
+    /**
+     * An executor that has sent no reply for this long is taken to have no more on their way. If it has replied to
+     * later reads, a read is sent to it again at its next hedge.
+     */
     private static final long SILENT_MILLIS = 1000;
 
     private record Request(int leaves, long askedMillis) {}

@@ -30,6 +30,7 @@ import java.util.function.Consumer;
  * <p>One round of questions is open at a time. A caller that comes during a round waits for the next.
  */
 public final class PresentHeight {
+    /** The first wait before an executor is asked again for its last block. */
     private static final long REPEAT_MILLIS = 500;
 
     private static final class Caller {

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
  * is asked, and a page is believed once as many have sent it as must sign a seal, since one of those is honest.
  */
 public final class RefusalReader {
+    /** The first wait before an executor is asked again for a page of refusals. */
     private static final long REPEAT_MILLIS = 500;
 
     private static final class Call {

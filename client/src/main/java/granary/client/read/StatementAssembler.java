@@ -31,9 +31,13 @@ import java.util.function.Consumer;
  * checked against the one after it.
  */
 public final class StatementAssembler {
-    /** A period that ends about now is worth waiting for: even an idle ledger makes a block every second. */
+    /**
+     * How long a statement waits for ledger time to pass the end of its period. A period that ends about now is worth
+     * waiting for: even an idle ledger makes a block every second.
+     */
     private static final long MAX_WAIT_FOR_END_MILLIS = 3000;
 
+    /** How often the account is read again meanwhile. */
     private static final long REREAD_MILLIS = 200;
 
     private final Verifier verifier;

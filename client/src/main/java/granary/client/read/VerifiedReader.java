@@ -32,35 +32,48 @@ import java.util.function.Consumer;
  * So does one behind which reads have been queueing for as long.
  */
 public final class VerifiedReader {
-    /** This age allows for a clock that is somewhat off. The floor, not this limit, guarantees read-your-writes. */
+    /**
+     * An answer under a seal older than this is rejected. This age allows for a clock that is somewhat off. The floor,
+     * not this limit, guarantees read-your-writes.
+     */
     static final long MAX_SEAL_AGE_MILLIS = 30_000;
 
+    /** The reads that may be open. */
     private static final int MAX_ASKED_AT_ONCE = 64;
 
     /**
-     * On a slow network a read holds its place for seconds, and those behind it would use up their time in the queue. So
-     * this many reads of one record then share a place.
+     * On a slow network a read holds its place for seconds, and those behind it would use up their time in the queue.
+     * So this many reads of one record then share a place. The network counts as slow while blocks take over 3 s.
      */
     private static final int SMALL_READS_PER_PLACE = 8;
 
     /**
-     * Replies are slow on a narrow link too, but there they keep coming. If hardly any come for this long, the link is
-     * far or stalled, and not full. Small reads are then asked once from the queue, and keep their turn in it.
+     * After this long with hardly a reply, queued reads of one record are each sent to one executor, up to 512 reads in
+     * all. Replies are slow on a narrow link too, but there they keep coming. If hardly any come for this long, the
+     * link is far or stalled, and not full. Small reads are then asked once from the queue, and keep their turn in it.
      */
     private static final long QUIET_MILLIS = 1500;
 
-    /** A link that carries fewer small replies than this in that time could not serve a client anyway. */
+    /**
+     * With this many replies in {@link #QUIET_MILLIS} the link may be full, and no read is asked ahead. A link that
+     * carries fewer small replies could not serve a client anyway.
+     */
     private static final int QUIET_REPLIES = 16;
 
     /**
-     * Nor is a link full that carries under half of what it has carried since reads began to queue. It may have narrowed
-     * meanwhile, so that number loses one part in this many at each look.
+     * A link is not full if it carries under half of what it has carried since reads began to queue. It may have
+     * narrowed meanwhile, so that number loses one part in this many at each look.
      */
     private static final int MOST_REPLIES_FADE = 32;
 
-    /** An executor is late with a read after this long, and a millisecond more for every few leaves. */
+    /**
+     * An executor is late with a read after this long, and a millisecond more for every few leaves. A late executor
+     * loses its place to the next, and the read is hedged unless most executors are slow. The place also moves on this
+     * often while reads queue for longer.
+     */
     private static final long LATE_MILLIS = 200;
 
+    /** A read is given one more millisecond for this many leaves. */
     private static final int LEAVES_PER_MILLI = 4;
 
     /** The client returns to its own executor when no other has been late for this long. */

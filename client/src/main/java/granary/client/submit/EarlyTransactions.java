@@ -13,7 +13,10 @@ import granary.protocol.transaction.TransactionId;
  * not be able to hold transactions back with them.
  */
 public final class EarlyTransactions {
-    /** Either clock may jump, so a held transaction is checked this often. */
+    /**
+     * The longest that a transaction which is too early waits before the clocks are read again. Either clock may jump,
+     * so a held transaction is checked this often.
+     */
     private static final long LOOK_AGAIN_MILLIS = 1000;
 
     private record Kept(TransactionId id, long deadlineMillis, Runnable go, Runnable giveUp) {}

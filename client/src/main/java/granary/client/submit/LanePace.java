@@ -5,10 +5,16 @@ import granary.protocol.message.StorageMessage.LaneShared;
 
 /** When each of a member's processes may cut a batch that is not full, in the lane that they share. */
 public final class LanePace {
-    /** Fewer batches than this are under way as long as receipts come within their deadline. */
+    /**
+     * For every so many batches under way, the client waits one period more before it cuts the next. Fewer batches than
+     * this are under way as long as receipts come within their deadline.
+     */
     private static final int BATCHES_PER_WAIT = 4;
 
-    /** Orderers take a lane with more waiting batches than this for a flood, and no longer keep room for it. */
+    /**
+     * More than two processes share out this many thin batches under way. Orderers take a lane with more waiting
+     * batches than this for a flood, and no longer keep room for it.
+     */
     private static final int BATCHES_OF_LANE = 8;
 
     /** A batch may never be answered in full, so the next is held back for at most this many receipt deadlines. */

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * </ul>
  */
 public final class Parcel {
+    /** A parcel takes no further transaction once it is larger than this. */
     private static final int FULL_BYTES = (256 << 10) - Transaction.MAX_BYTES;
 
     /** The parcel's position in the outbox's queue. */

@@ -30,7 +30,10 @@ import java.util.stream.Stream;
  * within its window. Any other quorum serves as well against withheld results.
  */
 public final class ReceiptWatcher {
-    /** At this rate the token bucket is full again before the client returns to the shortcut. */
+    /**
+     * The rate at which a quorum of executors may be asked about late parcels. At this rate the token bucket is full
+     * again before the client returns to the shortcut.
+     */
     private static final int SAMPLES_PER_SECOND = 2;
 
     /** Which executors watch one parcel, and how far the watch has been widened. */

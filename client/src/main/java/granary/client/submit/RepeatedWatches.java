@@ -21,11 +21,13 @@ import java.util.TreeSet;
  * others have been, so that the executors share the backlog and do not each send all of it.
  */
 final class RepeatedWatches {
+    /** A late parcel is watched at further executors in parts of this size. */
     private static final int KEYS_PER_PART = 64;
 
     /** Each of a part's first few watches puts its next turn off by this long. The rest do not, so no part starves. */
     private static final long PUT_OFF_MILLIS = 5000;
 
+    /** How often one part's turn is put off at most. */
     private static final int MAX_TIMES_PUT_OFF = 4;
 
     /** Some of a parcel's transactions, and the executors that are yet to be asked about them. */

@@ -27,7 +27,10 @@ import java.util.function.BiConsumer;
  * makes no further copy until the chain has passed the last one's expiry.
  */
 public final class RetryingSender implements Disperser.Owner {
-    /** All members may be in their own lanes at once, and each batch has a cost for every holder and executor. */
+    /**
+     * The ticks between batches in the member's own lane. If n processes use the lane, and n is over two, it is about n
+     * ticks. All members may be in their own lanes at once, and each batch has a cost for every holder and executor.
+     */
     private static final int TICKS_PER_BATCH = 2;
 
     /** One copy of a parcel's open transactions. */

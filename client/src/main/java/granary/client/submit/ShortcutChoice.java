@@ -14,10 +14,17 @@ import java.util.List;
  * ledger that is slow or stalled lets nothing overtake, and so is not sent its backlog twice.
  */
 final class ShortcutChoice {
-    /** This is long because each return to a shortcut that is still broken delays the next parcels by one deadline. */
+    /**
+     * How long nothing must have been late before the client returns to its disperser. This is long because each return
+     * to a shortcut that is still broken delays the next parcels by one deadline.
+     */
     private static final long SHORTCUT_RETRY_MILLIS = 30_000;
 
-    /** A trial that fails has one deadline's parcels dispersed twice, which is a small share of this time's. */
+    /**
+     * How often the disperser is given a trial while parcels are late in the own lane, and how often it may be handed a
+     * parcel that was overtaken. A trial that fails has one deadline's parcels dispersed twice, which is a small share
+     * of this time's.
+     */
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
 
     private long lateMillis = LedgerClock.NEVER;

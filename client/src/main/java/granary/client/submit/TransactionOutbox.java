@@ -30,8 +30,10 @@ import org.jspecify.annotations.Nullable;
  * at fault.
  */
 public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransaction> {
+    /** The least time between parcels that are not full. */
     static final long LINGER_MILLIS = 20;
 
+    /** How often deadlines are checked. */
     private static final long REVIEW_MILLIS = 25;
 
     private record UseOfId(long origin, TransactionId id) {

@@ -42,6 +42,7 @@ public final class Archive {
     /** This rate limits the disk reads of all members together, which run on one of the two background threads. */
     private static final long MEMBERS_BYTES_PER_SECOND = 256 << 20;
 
+    /** The burst that {@link #MEMBERS_BYTES_PER_SECOND} allows. */
     private static final long MEMBER_BURST_BYTES = 4 << 20;
 
     /** A task costs this much beyond what it reads. */

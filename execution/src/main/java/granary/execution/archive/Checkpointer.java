@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * register. Each time the sweep comes round, everything from before its start is deleted.
  */
 public final class Checkpointer {
+    /** The least that a checkpoint copies of whole leaves. */
     private static final int LEAST_SWEPT_BYTES = 16 << 10;
+    /** The size of one stored list of patches. */
     private static final int DELTA_BYTES = 1 << 20;
 
     /** How many checkpoints' worth of work may pile up behind one that is being written. */

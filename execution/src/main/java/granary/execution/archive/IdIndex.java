@@ -28,8 +28,11 @@ import java.util.TreeSet;
  * a hint that is checked against the stored result, so repeated items and colliding fingerprints do no harm.
  */
 public final class IdIndex {
+    /** The span of id time in one bin. It is part of the disk format. */
     private static final long BIN_MILLIS = 1024;
+    /** The bits of hash that divide each span into bins. They are part of the disk format. */
     private static final int SHARD_BITS = 6;
+    /** The runs of a bin that are read from the disk at a time. */
     private static final int RUNS_PER_SCAN = 64;
 
     private final Timing timing;

@@ -12,7 +12,10 @@ import java.util.PriorityQueue;
 
 /** Rebuilds the window of payment keys from the tails of the stored key logs, which it merges by time. */
 final class KeyWindowRestorer {
-    /** Every log is being read at once, so each is read in small parts. */
+    /**
+     * The entries of each key log that are in memory while the window of keys is rebuilt. Every log is being read at
+     * once, so each is read in small parts.
+     */
     private static final int ENTRIES_PER_READ = KeyLogPage.ENTRIES / 8;
 
     private KeyWindowRestorer() {}

@@ -21,9 +21,13 @@ import java.util.stream.IntStream;
  * should be there and is missing stops the node.
  */
 public final class StoredBlocks {
-    /** A block's results are stored in pages, because the index of entries reads a few of them at a time. */
+    /**
+     * The results under one key, which is part of the disk format. A block's results are stored in pages, because the
+     * index of entries reads a few of them at a time.
+     */
     public static final int RESULTS_PER_PAGE = 256;
 
+    /** The size of a full page of results. */
     private static final int PAGE_BYTES = RESULTS_PER_PAGE * Result.BYTES;
 
     private final Disk disk;

@@ -33,6 +33,7 @@ import java.util.function.Predicate;
  * holds the pages with that block's entries.
  */
 public final class StoredKeyLogs {
+    /** The runs of a key log's entries that are read from the disk at a time. */
     private static final int RUNS_PER_SCAN = 1024;
 
     private final Disk disk;

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  * false roots. It never makes execution wait.
  */
 public final class Attestor {
+    /** For how many heights below its own an executor keeps attestations. */
     private static final int HEIGHTS_BEHIND = 256;
+    /** For how many heights above its own an executor accepts attestations. */
     private static final int HEIGHTS_AHEAD = 1024;
 
     public interface Listener {

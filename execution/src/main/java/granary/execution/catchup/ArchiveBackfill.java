@@ -28,7 +28,9 @@ import java.util.function.Consumer;
  * trusted in turn, and each record's root authenticates its block's results.
  */
 final class ArchiveBackfill {
+    /** The old blocks whose results are fetched and verified together. */
     private static final int BLOCKS_PER_STRETCH = 256;
+    /** The results that are asked for in one request. */
     private static final int RESULTS_PER_CHUNK = Chunk.MAX_PART_BYTES / Result.BYTES;
 
     /** The gap that is left after a stretch, and the records of the stretch. */

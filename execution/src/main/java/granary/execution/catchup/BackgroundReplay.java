@@ -47,6 +47,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     /** Results go into the id index together, since it takes a record for each of its bins each time. */
     private static final int MAX_UNHELD_BLOCKS = 256;
 
+    /** A replay also puts its results into the id index once it has this many. */
     private static final int MAX_UNHELD_RESULTS = 1 << 16;
 
     private final Host host;

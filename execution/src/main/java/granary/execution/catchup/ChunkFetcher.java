@@ -32,14 +32,22 @@ import org.jspecify.annotations.Nullable;
  * request was given up is waited for longer from then on.
  */
 final class ChunkFetcher {
+    /** The requests that may be open at one peer. */
     private static final int REQUESTS_PER_PEER = 2;
+    /** A chunk that takes longer than this is asked of another peer as well. */
     private static final long HEDGE_MILLIS = 1000;
+    /** A request is given up after this long, unless its peer has answered late before. */
     private static final long TIMEOUT_MILLIS = 8000;
 
-    /** This is less than the lease of a pinned height, which only the next request renews. */
+    /**
+     * A peer that has answered late is waited for twice as long as it took, up to this. This is less than the lease of
+     * a pinned height, which only the next request renews.
+     */
     private static final long LONGEST_TIMEOUT_MILLIS = 55_000;
 
+    /** For how long a peer that refused is not asked. */
     private static final long REST_AFTER_REFUSAL_MILLIS = 500;
+    /** For how long a peer that sent a false chunk is not asked. */
     private static final long REST_AFTER_LIE_MILLIS = 30_000;
 
     /** A peer that chunks are requested from. */

@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * would not fit in a link's queue whole.
  */
 final class ChunkPartSender {
+    /** How often a full link is tried again. */
     private static final long RETRY_MILLIS = 20;
 
     private final Host host;

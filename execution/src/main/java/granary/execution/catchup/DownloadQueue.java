@@ -6,6 +6,7 @@ import java.util.List;
 
 /** Works through a list of downloads a few at a time. Each holds its place until it is on disk, which bounds memory. */
 final class DownloadQueue {
+    /** The chunks that may be on their way to the disk at once. */
     private static final int AT_ONCE = 16;
 
     /** Starts a download, and calls back once it is stored. */

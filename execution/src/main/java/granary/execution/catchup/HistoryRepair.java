@@ -29,10 +29,16 @@ import org.slf4j.LoggerFactory;
 public final class HistoryRepair {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
 
-    /** An executor waits this long, per block of history, for each lower-numbered executor to replay first. */
+    /**
+     * An executor waits this long, per block of history, for each lower-numbered executor to replay first. Peers earn
+     * this much time by serving one block.
+     */
     private static final long TURN_MILLIS_PER_BLOCK = 10;
 
-    /** A replay in the background runs about this many transactions in a millisecond. */
+    /**
+     * Peers earn one more millisecond for this many results in the blocks that they serve. A replay in the background
+     * runs about this many transactions in a millisecond.
+     */
     private static final long REPLAYED_RESULTS_PER_MILLI = 50;
 
     /** The wait for one such executor is at most this long, because it may be dead or not be an indexer. */

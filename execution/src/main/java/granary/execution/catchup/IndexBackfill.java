@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
  * holds, so two whose holes differ can fill each other's; what is still missing is asked for again.
  */
 final class IndexBackfill {
+    /** The old blocks whose entries are fetched together. */
     private static final int BLOCKS_PER_STRETCH = 256;
 
     private final Archive archive;

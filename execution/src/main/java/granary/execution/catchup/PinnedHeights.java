@@ -40,6 +40,7 @@ final class PinnedHeights {
     /** Undo records are copied to disk in runs of this many bytes or this many blocks. */
     private static final int RUN_BYTES = 8 << 20;
 
+    /** A pin's undo records are also saved once this many blocks have run. */
     private static final int RUN_BLOCKS = 1024;
 
     /** Runs as a task, and gives the undo records that lead to a height, latest first, unless its pin has gone. */

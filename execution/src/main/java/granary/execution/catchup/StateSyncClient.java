@@ -20,10 +20,15 @@ import java.util.function.Consumer;
  * drives that work. It can do so at any time while the node runs.
  */
 public final class StateSyncClient {
+    /** How long an executor waits for more offers of a snapshot. While no more than f come, the wait doubles. */
     private static final long OFFER_WAIT_MILLIS = 2000;
+    /** The longest wait for offers, which outlasts two messages of four seconds. */
     private static final long MAX_OFFER_WAIT_MILLIS = 10_000;
 
-    /** The first download may take this many times {@link Limits#stallMillis} in all. */
+    /**
+     * The first download may take this many times {@link Limits#stallMillis} in all. The deadline for a snapshot
+     * doubles each time that it passes.
+     */
     private static final int FIRST_DEADLINE_STALLS = 4;
 
     /** The executor that is catching up. */

@@ -37,10 +37,15 @@ import org.jspecify.annotations.Nullable;
  * They share a separate rate limit evenly, so they slow neither block execution nor each other.
  */
 public final class StateSyncServer {
+    /** The requests that one peer may have waiting. */
     private static final int QUEUED_PER_PEER = 3;
+    /** The requests that are worked on at once. */
     private static final int MAX_TASKS = 2;
+    /** The rate at which all peers together are served. */
     private static final long BYTES_PER_SECOND = 48 << 20;
+    /** The burst that {@link #BYTES_PER_SECOND} allows. */
     private static final long BURST_BYTES = 4 << 20;
+    /** The largest answer. */
     private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
 
     private record Queued(NodeId requester, ChunkRequest request) {}

@@ -10,7 +10,9 @@ import java.util.List;
  * node can thus serve a snapshot while it keeps executing. {@link PinnedHeights} serves a download that outlasts the log.
  */
 final class UndoLog {
+    /** The memory that is kept for winding the register back to a snapshot's height. */
     private static final long MAX_BYTES = 192L << 20;
+    /** The most blocks by which the register can be wound back, unless a peer has pinned the height. */
     private static final int MAX_BLOCKS = 16_384;
 
     private final Deque<BlockUndo> latestFirst = new ArrayDeque<>();

@@ -30,6 +30,7 @@ final class EchoTally {
      */
     private static final int KEPT_ECHOES = 32;
 
+    /** A peer's latest attestations, which may confirm a block. */
     private static final int KEPT_ATTESTATIONS = 16;
 
     private record Heard(BlockHeader block, Hash digest) {}

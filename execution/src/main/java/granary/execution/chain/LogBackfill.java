@@ -28,11 +28,13 @@ import java.util.Optional;
  * length, so one that is silent or slow wastes only its share of the time.
  */
 final class LogBackfill {
+    /** How long one source is asked for older blocks. */
     private static final long TURN_MILLIS = 2000;
 
     /** A source gets twice as long as the last useful answer took, within these limits. A later answer still counts. */
     private static final long LEAST_WAIT_MILLIS = 400;
 
+    /** The longest wait for a source's answer. */
     private static final long MOST_WAIT_MILLIS = 8000;
 
     private final Verifier verifier;

@@ -12,7 +12,10 @@ import java.util.Set;
  * withhold it from a few executors could otherwise delay most seals.
  */
 final class PeerRelay {
-    /** The answer of a peer that is further ahead may be large, so only one such peer is asked in each tick. */
+    /**
+     * A peer whose echo is at most this far ahead is asked for the block at once. The answer of a peer that is further
+     * ahead may be large, so only one such peer is asked in each tick.
+     */
     private static final int NEAR_BLOCKS = 2;
 
     private final List<NodeId> peers;

@@ -14,13 +14,22 @@ import java.util.Optional;
  * of those is honest and has made the same check. Their attestations would not do, because those may be waiting for this echo.
  */
 final class TimeCheck {
-    /** This is far more than honest clocks differ by, and so the most by which wrong ones can shorten a hold. */
+    /**
+     * A block that is dated further ahead of an executor's clock is not echoed, unless five peers have echoed it. This
+     * is far more than honest clocks differ by, and so the most by which wrong ones can shorten a hold.
+     */
     static final long MAX_AHEAD_MILLIS = 15_000;
 
-    /** A block may take four seconds to reach a peer, and its echo as long to come here. */
+    /**
+     * An executor whose next block has waited this long for its time no longer says {@code ready}. A block may take
+     * four seconds to reach a peer, and its echo as long to come here.
+     */
     private static final long PEERS_WORD_MILLIS = 8000;
 
-    /** Beyond this many, each new block takes the place of the last, whose echo its own will include. */
+    /**
+     * The most blocks that wait to be echoed one by one. Beyond this many, each new block takes the place of the last,
+     * whose echo its own will include.
+     */
     private static final int MAX_WAITING_BLOCKS = 1024;
 
     private final Clock clock;

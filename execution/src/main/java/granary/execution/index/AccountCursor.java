@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * of hashes.
  */
 final class AccountCursor {
+    /** The first span of time that is searched for an account's next entry. It then grows. */
     private static final long FIRST_WINDOW_MILLIS = 60_000;
 
     private final Disk disk;

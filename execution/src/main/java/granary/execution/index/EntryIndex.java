@@ -40,6 +40,7 @@ public final class EntryIndex {
     /** This is about 60 MB. Execution pauses once the index is this far behind, as it does for the archive. */
     private static final int MAX_QUEUED_ENTRIES = 1 << 18;
 
+    /** Execution also waits once this many steps of indexing are queued. */
     private static final int MAX_QUEUED_STEPS = 512;
 
     /** An answer to another indexer ends with the slice that takes it past this. */

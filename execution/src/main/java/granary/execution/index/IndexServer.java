@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * has one search running at a time, and pays for what it reads.
  */
 public final class IndexServer {
+    /** The requests for feeds and statements that one member may have waiting. */
     private static final int REQUESTS_PER_MEMBER = 256;
 
     /** Proving an entry and sending it costs about as much as reading this many bytes. */

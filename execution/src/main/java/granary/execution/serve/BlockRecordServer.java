@@ -14,7 +14,9 @@ import java.util.stream.LongStream;
 
 /** Serves the newest blocks' records with Merkle proofs, so that a monitor can count what ran without any batch. */
 final class BlockRecordServer {
+    /** The block records in one answer. */
     private static final int MAX_BLOCKS = 256;
+    /** The rate at which all members together are sent block records. */
     private static final int BLOCKS_PER_SECOND = 32 * MAX_BLOCKS;
 
     /** A seal weighs about as much as this many proven records. */

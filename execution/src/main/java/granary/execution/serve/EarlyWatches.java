@@ -14,7 +14,10 @@ import java.util.Map;
  * long before a large ledger is loaded.
  */
 public final class EarlyWatches {
-    /** This is all that one client has in flight. Further keys are dropped, and the client asks again. */
+    /**
+     * The watches that are kept for one member while the ledger is being loaded. This is all that one client has in
+     * flight. Further keys are dropped, and the client asks again.
+     */
     private static final int KEYS_PER_MEMBER = 16_384;
 
     private final Map<ClientId, List<ClientMessage.Watch>> byClient = new LinkedHashMap<>();

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * for what is read.
  */
 final class KeyLogServer {
+    /** The requests for pages of key logs that one member may have waiting. */
     private static final int REQUESTS_PER_MEMBER = 256;
 
     /** A request is dropped after this long, because the reader has asked another node by then. */

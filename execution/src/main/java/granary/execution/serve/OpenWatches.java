@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * brings back the cost of searching.
  */
 final class OpenWatches {
+    /** The size of the table of counts that rules out results which nobody watches. */
     private static final int SLOTS = 1 << 15;
 
     private final NavigableMap<TransactionKey, List<ConnectionWatches>> byKey =

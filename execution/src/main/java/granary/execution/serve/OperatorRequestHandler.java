@@ -11,7 +11,9 @@ import granary.protocol.port.Host;
 
 /** Serves this node's attestations and stored evidence to operators, even when the node has halted. */
 public final class OperatorRequestHandler {
+    /** The signed roots in one answer. */
     private static final int ROOTS_PER_PAGE = 2048;
+    /** The requests for roots that one member may have open. */
     private static final int PAGES_OUT_PER_MEMBER = 4;
 
     private final Host host;

@@ -34,8 +34,11 @@ record OutcomeLookupTask(
         SealedHead sealed,
         ArchiveGap gap,
         long ranHeight) {
+    /** The old ids that one task looks for on the disk. */
     private static final int MAX_SEARCHES = 64;
+    /** The old blocks whose results one task proves. */
     private static final int MAX_BLOCKS = 8;
+    /** The absences, and the displacements, that one task signs. */
     private static final int MAX_SIGNATURES = 256;
 
     /** Searching stops after this cost, and so does proving. One more block, of up to 7 MB, may take either beyond it. */
@@ -44,7 +47,9 @@ record OutcomeLookupTask(
     /** These are the costs of hashing a result into its tree, of sending its proof, and of signing, in bytes read. */
     private static final int HASHING_BYTES = 128;
 
+    /** What sending one proof is charged. */
     private static final int PROOF_BYTES = 1024;
+    /** What one signature is charged. */
     private static final int SIGNATURE_BYTES = 4096;
 
     record Found(TransactionKey key, IdStatus idStatus) {}

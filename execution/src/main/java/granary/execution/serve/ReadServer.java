@@ -24,12 +24,15 @@ import java.util.function.Consumer;
  * again.
  */
 final class ReadServer {
+    /** The reads that one member may have waiting. */
     private static final int READS_PER_MEMBER = 2048;
+    /** One member's share of the proven leaves that wait for a seal. */
     private static final int HELD_LEAVES_PER_MEMBER = 4 * LeafRange.PAGE_SIZE;
 
     /** This rate is for all members together, and takes about a fifth of the machine's thread. */
     private static final int LEAVES_PER_SECOND = 256 * LeafRange.PAGE_SIZE;
 
+    /** The burst that {@link #LEAVES_PER_SECOND} allows. */
     private static final int BURST_LEAVES = 4 * LeafRange.PAGE_SIZE;
 
     /** A read is dropped after this long, because the reader has asked another node by then. */

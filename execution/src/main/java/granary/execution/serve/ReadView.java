@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The view of the ledger from which clients are answered: its state, its latest seal, and its last few blocks. */
 final class ReadView {
+    /** The results that can be proven without the disk. */
     private static final int MAX_RECENT_RESULTS = 400_000;
 
     /** Reads are answered under a seal that is up to this many blocks behind the ledger. */

@@ -27,6 +27,10 @@ import java.util.Map;
  * page that is still on its way, so a repeat of a request that was taken is dropped too, and costs its link nothing.
  */
 final class RefusalServer {
+    /**
+     * The requests for refusals that one member may have open, and how many of a connection's latest are not answered
+     * twice.
+     */
     private static final int PAGES_OUT_PER_MEMBER = 4;
 
     private final Host host;

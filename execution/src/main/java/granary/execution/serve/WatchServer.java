@@ -20,6 +20,7 @@ import java.util.List;
 
 /** Tells clients the outcomes of the transactions that they watch, with proofs. */
 final class WatchServer {
+    /** One member's share of the open watches. */
     private static final int WATCHES_PER_MEMBER = 32_768;
 
     /** All members share this rate, which is over twice what the ledger can run. A key may need a proof at once. */

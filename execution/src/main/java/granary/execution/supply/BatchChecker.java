@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * than half of the tasks. Thin batches share a task, because handing one over costs about as much as checking it.
  */
 final class BatchChecker {
+    /** The tasks that may check batches at once. */
     private static final int MAX_TASKS = 8;
 
     /** A task takes no further batch once it has this much. */

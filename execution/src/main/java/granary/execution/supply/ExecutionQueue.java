@@ -32,10 +32,15 @@ public final class ExecutionQueue {
     /** No further block is started while this much weight is being fetched or waiting to run. It is at most 24 MiB. */
     private static final int MAX_STARTED_WEIGHT = 3 * Block.MAX_WEIGHT;
 
-    /** Each started batch may have a request in flight at every storage node. */
+    /**
+     * No further block is started while this many batches are being fetched or are waiting to run. Each started batch
+     * may have a request in flight at every storage node.
+     */
     private static final int MAX_STARTED_BATCHES = 256;
 
+    /** No further block is started while this many are being fetched or are waiting to run. */
     private static final int MAX_STARTED_BLOCKS = 128;
+    /** The ledger stops reading the block log while this many further blocks are waiting. */
     private static final int MAX_WAITING_BLOCKS = 128;
 
     /** The listener is called only from events of its own, never from inside a call to the queue. */

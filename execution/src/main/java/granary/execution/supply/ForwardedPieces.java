@@ -18,7 +18,9 @@ import java.util.TreeMap;
  * own.
  */
 final class ForwardedPieces {
+    /** The unordered pieces that are kept from one storage node. */
     static final int MAX_PIECES_EACH = 256;
+    /** The total size of the unordered pieces that are kept from one storage node. */
     static final int MAX_BYTES_EACH = 1 << 20;
 
     /** This is longer than any true Merkle path, and keeps a forged one from taking memory outside the quota. */

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * never ordered cost at most one budget a lifetime, in memory and processor time, and slow only their own lane.
  */
 final class PrefetchBudget {
-    /** A lane's budget is four ticks of a disperser's share of the peak. Any excess is checked when its block comes. */
+    /**
+     * The weight of one lane's batches that may be checked before they are ordered. A lane's budget is four ticks of a
+     * disperser's share of the peak. Any excess is checked when its block comes.
+     */
     static final int LANE_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
 
     private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis) {}

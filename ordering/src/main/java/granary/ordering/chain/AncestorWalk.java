@@ -18,7 +18,9 @@ import java.util.SequencedMap;
  * the same block go on from where that one ended.
  */
 final class AncestorWalk {
+    /** A walk down this many blocks that are not final is remembered, and not made again. */
     private static final int LONG_WALK_STEPS = 16;
+    /** How many long walks are remembered. */
     private static final int KEPT_WALKS = 8;
 
     /**

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * that a finalization covers.
  */
 public final class BlockTree {
-    /** The certificates of so many views are in memory. */
+    /**
+     * How many nullified views a leader looks back for a block that it holds, when it lacks the highest notarized one.
+     * The certificates of so many views are in memory.
+     */
     private static final int MAX_VIEWS_PASSED_OVER = 64;
 
     private final FinalizedChain chain;

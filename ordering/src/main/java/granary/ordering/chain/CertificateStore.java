@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * holds only the last few.
  */
 public final class CertificateStore {
+    /** The certificates that stay in memory. The others are read from disk when they are needed. */
     private static final int CERTIFICATES_IN_MEMORY = 256;
 
     /** A run of nullified views that is this long is remembered, so that it is not read again at every step. */

@@ -17,9 +17,13 @@ import java.util.Optional;
  * and keeps its data. A block that is simply absent becomes a gap, which is filled from the peers like any other.
  */
 public final class ChainScrubber {
-    /** One segment of a megabyte is checked in this time, which is over twice as fast as the chain grows under load. */
+    /**
+     * The pause between checking one segment of the stored chain and the next. One segment of a megabyte is checked in
+     * this time, which is over twice as fast as the chain grows under load.
+     */
     private static final long SLICE_MILLIS = 4000;
 
+    /** The pause between complete passes, in batch lifetimes. */
     private static final int REST_LIFETIMES = 10;
 
     private final Verifier verifier;

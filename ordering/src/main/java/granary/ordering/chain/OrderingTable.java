@@ -35,6 +35,7 @@ public enum OrderingTable {
     /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
     STAMPS(StampRange.TABLE);
 
+    /** How many certificates a starting orderer reads at once. */
     private static final int ENTRIES_PER_SCAN = 64;
 
     private final int tag;

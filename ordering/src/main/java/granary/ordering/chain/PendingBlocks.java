@@ -28,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Only a finalization prunes them, and a leader chooses how large its block is. So memory holds only the last few.
  */
 public final class PendingBlocks {
-    /** This is more than the near views can have. */
+    /**
+     * The blocks that are not final and stay in memory. The others are read from disk when they are needed. This is
+     * more than the near views can have.
+     */
     private static final int BLOCKS_IN_MEMORY = 64;
 
     /** What the rules need to know of an ancestor: its header, each lane's weight in it, and its batches. */

@@ -18,6 +18,7 @@ public final class WriteCoalescingDisk implements Disk {
     /** Writes are flushed after this long even without a sync, as on a node that is not voting. */
     private static final long MAX_HELD_MILLIS = 250;
 
+    /** How many changes that need no sync may wait for one that does. */
     private static final int MAX_HELD_CHANGES = 64;
 
     private final Disk disk;

@@ -18,12 +18,16 @@ import java.util.Optional;
 
 /** Tracks whether this orderer has caught up and holds the whole chain, and reports that as its status. */
 final class OrderingReadiness {
-    /** The head may trail a finalization this long, because a finalization often arrives just before its block. */
+    /**
+     * The head may trail a finalization this long, because a finalization often arrives just before its block. Any
+     * stretch of the view's deadline is added to this.
+     */
     private static final long BEHIND_MILLIS = 1000;
 
     /**
-     * A view that lasts this long has stalled, because even an idle ledger changes view every second. A slow network is
-     * allowed twice the deadline's stretch as well, since a failed view takes the deadline and then the votes.
+     * An orderer that stays this long in one view, or more than 2f + 1 views beyond its last finalization, has stalled,
+     * because even an idle ledger changes view every second. A slow network is allowed twice the deadline's stretch as
+     * well, since a failed view takes the deadline and then the votes.
      */
     private static final long STALLED_MILLIS = 5000;
 

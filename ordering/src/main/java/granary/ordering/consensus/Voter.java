@@ -26,7 +26,10 @@ import java.util.Optional;
  * one vote in a view.
  */
 final class Voter {
-    /** Resending does not back off, so a quorum's return is noticed this soon, however long it was away. */
+    /**
+     * How often an orderer that is stuck in a view repeats its votes. Resending does not back off, so a quorum's return
+     * is noticed this soon, however long it was away.
+     */
     private static final long RESEND_MILLIS = 500;
 
     private final NodeId self;

@@ -12,6 +12,7 @@ import java.util.TreeMap;
  * votes in every view, so at most f orderers can have missed one.
  */
 final class VoterActivity {
+    /** The views whose end times are remembered, to tell since when an orderer has been silent. */
     private static final int KEPT_VIEWS = 64;
 
     private final long[] lastViews;

@@ -42,7 +42,10 @@ import java.util.stream.Stream;
  * which too few others have acknowledged is spot-checked, and one false header costs it all of its places.
  */
 public final class AcknowledgementPool {
-    /** An honest holder keeps at most this many unordered batches of one lane. */
+    /**
+     * The batches of one lane that one storage node can have waiting in the pool. An honest holder keeps at most this
+     * many unordered batches of one lane.
+     */
     private static final int MAX_PER_HOLDER_AND_LANE = 2 * StorageMessage.MAX_OFFERED;
 
     /** No honest holder accepts a batch that expires later than the chain's time plus one batch lifetime plus this. */

@@ -41,8 +41,9 @@ final class BatchSelection {
     private static final int FIRST_SHARE_DIVISOR = 3;
 
     /**
-     * A price supposes that a batch shares its signatures with all that they name. In a backlog it takes about this many
-     * times as much. Without the factor, thin junk would go before a heavy honest lane for as long as room is scarce.
+     * How many times its price a batch is taken to need in the certificate, when lanes are ranked. A price supposes
+     * that a batch shares its signatures with all that they name. In a backlog it takes about this many times as much.
+     * Without the factor, thin junk would go before a heavy honest lane for as long as room is scarce.
      */
     private static final int ROOM_PER_PRICE = 4;
 

@@ -11,7 +11,10 @@ import granary.protocol.genesis.Genesis;
  * provide the junk that fills it. So blocks shrink once large ones are seen to be late. No vote depends on this.
  */
 final class CertificateLimit {
-    /** After so many large blocks that are not final, a small one follows, which makes them final. */
+    /**
+     * After so many blocks in a row that fill over a third of the certificate and are not final, the next fills at most
+     * a third, which makes them final.
+     */
     private static final int MAX_LARGE_IN_A_ROW = 2;
 
     private final int fullBytes;

@@ -37,13 +37,22 @@ import java.util.TreeMap;
  * signatures for itself, which is more than the lane earns, and after one answer they all share one.
  */
 final class DearBatches {
-    /** A batch is dear if its price is over the certificate divided by this. A lane that has been quiet can pay that at once. */
+    /**
+     * A batch is dear if its price, with nobody to share it, is over the certificate divided by this. Its holders are
+     * then asked to acknowledge it alone. A lane that has been quiet can pay that price at once.
+     */
     private static final int DEAR_DIVISOR = 8;
 
-    /** Only so many of each lane's oldest batches are priced, which bounds the work that a backlog of junk can cause. */
+    /**
+     * Only so many of each lane's oldest batches are priced, which bounds the work that a backlog of junk can cause.
+     * One answer names as many batches as this, so one turn covers them all.
+     */
     private static final int PRICED_PER_LANE = SignAlone.MAX_OF_LANE;
 
-    /** A member's batches pile up from when this many have neither a place nor a quorum of answers. */
+    /**
+     * A member's batches pile up from when this many have neither a place nor a quorum of answers. A lane whose batches
+     * pile up gets a turn to be signed alone, unless it floods, and they then share one quorum of signatures.
+     */
     private static final int PILE = 3;
 
     /** What is known of a batch's price, and who has been asked about it. It lasts for a receipt deadline. */

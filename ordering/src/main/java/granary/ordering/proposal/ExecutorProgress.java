@@ -10,10 +10,16 @@ import java.util.stream.IntStream;
 
 /** How far execution has come, by the executors' reports. Byzantine executors may tell each orderer something else. */
 final class ExecutorProgress {
-    /** An honest executor that keeps up is less than this far behind the fastest. */
+    /**
+     * How long five executors of 13 must have reported a height before a leader believes it without the word of nine.
+     * An honest executor that keeps up is less than this far behind the fastest.
+     */
     private static final long STEADY_MILLIS = 1000;
 
-    /** An executor reports every two seconds. One that is silent for longer than this may tell a starting orderer nothing. */
+    /**
+     * After how long without a report a leader no longer supposes that every voter has heard from that executor. An
+     * executor reports every two seconds. One that is silent for longer than this may tell a starting orderer nothing.
+     */
     private static final long SILENT_MILLIS = 4000;
 
     private final Committee executors;

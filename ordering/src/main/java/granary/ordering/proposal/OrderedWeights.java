@@ -15,7 +15,10 @@ import java.util.Map;
  * disk as they are needed, so that this node counts what its peers count.
  */
 final class OrderedWeights {
-    /** The reading is on the main thread, so a long stretch is spread over many views. */
+    /**
+     * The old blocks that an orderer reads at a time after a start, to learn what execution has yet to run. The reading
+     * is on the main thread, so a long stretch is spread over many views.
+     */
     private static final int MAX_BLOCKS_READ_AT_ONCE = 64;
 
     private record Ordered(long height, int weight) {}

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * voter never expects a block earlier than an honest leader proposes it, and uses no wall clock for that.
  */
 public final class ProposalSchedule {
+    /** The time between blocks while no batch is waiting. */
     private static final long IDLE_MILLIS = 1000;
 
     private final Clock clock;

@@ -25,7 +25,10 @@ final class RoomReservations {
     /** A lane saves up, or owes, at most what it earns in this time. Only a batch that is dearer is saved up for longer. */
     private static final long DEPTH_MILLIS = 1500;
 
-    /** A lane with more batches than this to pay for has released a hoard, or is far over its share. */
+    /**
+     * A lane with more batches than this to pay for has released a hoard, or is far over its share. It gets no places,
+     * and little room beyond a third of the certificate.
+     */
     private static final int MAX_UNPLACED = 8;
 
     private final long bytesPerSecond;

@@ -18,7 +18,10 @@ final class UnexecutedWeight {
     /** Batches that draw on the spare may be ordered until the queue has this weight. */
     private static final int SPARE_WINDOW = Block.MAX_WEIGHT;
 
-    /** Any reserved batch may be ordered until the queue has this weight. No other window is wider. */
+    /**
+     * Any reserved batch may be ordered until the queue has this weight. No other window is wider. Beyond this weight
+     * each member is held to its own window, which is as deep as its reservation.
+     */
     static final int SHARED_WINDOW = 2 * SPARE_WINDOW;
 
     private final Capacity capacity;

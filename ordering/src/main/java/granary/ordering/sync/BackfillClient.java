@@ -25,6 +25,7 @@ import java.util.function.Supplier;
  * request ends as soon as anything has made it needless.
  */
 public final class BackfillClient {
+    /** The most peers that are asked at once when a request for a certificate or a block is repeated. */
     private static final int MAX_ASKED_AT_ONCE = 8;
 
     /**
@@ -33,9 +34,13 @@ public final class BackfillClient {
      */
     private static final int FIRST_ASKED_FOR_BLOCK = 4;
 
-    /** History comes a megabyte at a time, so few peers are asked and they get longer to answer. */
+    /**
+     * The most peers that are asked at once for final blocks. History comes a megabyte at a time, so few peers are
+     * asked and they get longer to answer.
+     */
     private static final int MAX_ASKED_FOR_HISTORY = 2;
 
+    /** How many message delays a request for final blocks is given before it is repeated. */
     private static final int HISTORY_DELAYS = 8;
 
     private final Host host;

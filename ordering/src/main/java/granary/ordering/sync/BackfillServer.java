@@ -23,9 +23,13 @@ import java.util.stream.Stream;
  * dropped, and the peer asks again.
  */
 public final class BackfillServer {
+    /** The certificates in one answer. */
     private static final int MAX_CERTIFICATES = 32;
+    /** What one certificate is charged. */
     private static final int CERTIFICATE_BYTES = 2048;
+    /** The rate at which all peers together are answered. */
     private static final long BYTES_PER_SECOND = 32 << 20;
+    /** The burst that {@link #BYTES_PER_SECOND} allows. */
     private static final long BURST_BYTES = 2 << 20;
 
     /** A request costs this much beyond its answer, which bounds the rate of requests too. */

@@ -19,6 +19,7 @@ final class LogFetcher {
     /** Orderers have this long to serve a gap's next blocks. */
     private static final long PEERS_FIRST_MILLIS = 2000;
 
+    /** The next executor is asked for the blocks after this long. */
     private static final long RETRY_MILLIS = 500;
 
     private final Host host;

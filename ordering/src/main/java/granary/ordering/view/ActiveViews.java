@@ -10,6 +10,7 @@ import java.util.TreeMap;
 
 /** Holds the state and the leader of each view near the current one. Messages about more distant views are dropped. */
 public final class ActiveViews {
+    /** Messages of a view further than this from the current one are dropped. */
     public static final int WINDOW_VIEWS = 16;
 
     private final Genesis genesis;

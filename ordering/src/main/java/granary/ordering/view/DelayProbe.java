@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * party, so a Byzantine node can make only itself late. If more than f peers are late, an honest message was.
  */
 public final class DelayProbe {
-    /** A late peer is asked again after one lap, so a lasting delay is found again before it is forgotten. */
+    /**
+     * For how many laps a peer whose echo was late counts as slow. It is asked again after one, so a lasting delay is
+     * found again before it is forgotten.
+     */
     private static final int KEPT_LAPS = 2;
 
     /** What is known of one peer. Turns are counted as this node sees them end. */

@@ -15,7 +15,10 @@ import java.util.OptionalLong;
  * no failed turns, but shows only a delay that most links have.
  */
 final class EchoRounds {
-    /** A round that takes longer is taken for lost. This allows for two messages of four seconds each, and a margin. */
+    /**
+     * A round that more than f peers have not answered in this time is taken for lost. This allows for two messages of
+     * four seconds each, and a margin.
+     */
     private static final long MAX_ROUND_MILLIS = 10_000;
 
     private final Host host;

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * failed turns that share no suspect, one had only honest suspects. An earlier leader may still have spoiled it.
  */
 final class FailedTurns {
-    /** The order of leaders changes with each lap, so a second one pairs the suspects in another way. */
+    /**
+     * For how many laps of the leaders a failed turn counts as a sign of a slow network. The order of leaders changes
+     * with each lap, so a second one pairs the suspects in another way.
+     */
     private static final int KEPT_LAPS = 2;
 
     /** The two suspects are the same if only the leader can be at fault. */

@@ -8,13 +8,19 @@ import granary.protocol.genesis.Genesis;
  * been measured to be late ({@link DelayProbe}), or else the chain must have stopped.
  */
 final class StretchGrounds {
-    /** So many turns in a row include one of every honest leader. */
+    /**
+     * After so many laps without a finalization the deadline may stretch, although echoes are on time. So many turns in
+     * a row include one of every honest leader.
+     */
     private static final int STALLED_LAPS = 2;
 
-    /** Liars could spoil most of two laps in a small committee. */
+    /** A stall lasts at least so many turns, because liars could spoil most of two laps in a small committee. */
     private static final int MIN_STALLED_TURNS = 32;
 
-    /** A cause that no echo shows can be shown again only by another stall, so the finding holds for long. */
+    /**
+     * For how many laps the deadline may stay stretched after a stall, if turns go on being slow. A cause that no echo
+     * shows can be shown again only by another stall, so the finding holds for long.
+     */
     private static final int LAPS_AFTER_STALL = 32;
 
     private final FailedTurns failedTurns;

@@ -15,18 +15,23 @@ import java.util.OptionalLong;
  * <p>That takes more than f turns, which is long if each takes seconds. Until then it follows {@link EchoRounds}.
  */
 public final class ViewDeadline {
-    /** This allows for three messages of four seconds each, and the same margin as at any other pace. */
+    /**
+     * The longest deadline that a leader is ever given. This allows for three messages of four seconds each, and the
+     * same margin as at any other pace.
+     */
     private static final long MAX_MILLIS = 15_000;
 
     /**
-     * A view without a notarization shows only that something failed, so it counts for no more than this. Any block that
-     * is merely slow is notarized late, and then shows how long its leader needs.
+     * A view without a notarization shows only that something failed, so it counts for no more than this, which
+     * stretches the deadline to 4 s. Any block that is merely slow is notarized late, and then shows how long its
+     * leader needs.
      */
     private static final long MAX_GUESSED_TURN_MILLIS = 3200;
 
     /**
-     * Where turns take this long their times scatter widely, and a deadline that followed each quick one would fail most
-     * views. So such a time fades slowly, unless the leader meets the deadline in genesis again.
+     * A leader's time of this length or more falls by at most a sixteenth in each turn. Where turns take this long
+     * their times scatter widely, and a deadline that followed each quick one would fail most views. So such a time
+     * fades slowly, unless the leader meets the deadline in genesis again.
      */
     private static final long LONG_TURN_MILLIS = 1000;
 

@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  * in which anybody can have voted, and fetches the blocks that it lacks from the executors.
  */
 public final class JointRecovery {
-    /** An idle ledger takes over half a year for this many views, so no forgotten vote can conflict with a new one. */
+    /**
+     * A recovery after a survey passes over this many views. An idle ledger takes over half a year for them, so no
+     * forgotten vote can conflict with a new one.
+     */
     private static final long SKIPPED_VIEWS = 1 << 24;
 
     private JointRecovery() {}

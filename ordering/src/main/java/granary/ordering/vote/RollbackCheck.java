@@ -24,9 +24,13 @@ import java.util.function.Consumer;
  * vote signer stays closed until the check has passed. {@code spec/fence.pml} is a model of these rules.
  */
 public final class RollbackCheck {
+    /** How often a starting orderer asks its peers again. */
     private static final long RETRY_MILLIS = 250;
 
-    /** A lost vote in view V means that some honest, intact peer among any quorum has a certificate of V - 2. */
+    /**
+     * How far the fence lies above the highest certificate. Safety depends on this value, as {@code spec/fence.pml}
+     * shows. A lost vote in view V means that some honest, intact peer among any quorum has a certificate of V - 2.
+     */
     private static final int FENCE_MARGIN_VIEWS = 2;
 
     private final NodeIdentity identity;

@@ -18,7 +18,10 @@ import java.util.function.Supplier;
  * thirty peers send the same thing the first valid copy makes the rest needless.
  */
 public final class SignatureCheckQueue {
-    /** A queue has room for several full answers to a request for certificates. */
+    /**
+     * The signature checks that one peer may have waiting. A queue has room for several full answers to a request for
+     * certificates.
+     */
     private static final int MAX_QUEUED = 128;
 
     private final Workers workers;

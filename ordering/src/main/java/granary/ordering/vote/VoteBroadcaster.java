@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 
 /** Broadcasts votes that are already on disk, to every peer and to this node's own vote collector. It cannot sign. */
 public final class VoteBroadcaster {
+    /** The earlier views whose votes a stuck orderer sends again. */
     private static final int RESENT_VIEWS = 3;
 
     private final Network network;

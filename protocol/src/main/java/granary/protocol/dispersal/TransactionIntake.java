@@ -32,16 +32,19 @@ import org.jspecify.annotations.Nullable;
  * off. One bad signature fails the whole group, so a member that sends one is verified separately for a while.
  */
 final class TransactionIntake {
+    /** The tasks that may check transactions at once. */
     private static final int MAX_TASKS = 4;
 
     /** A turn has as many transactions as one signature can cover. A larger one would be little cheaper to verify. */
     private static final int TURN_TRANSACTIONS = Authorisation.MAX_BODIES;
 
+    /** A turn takes no further transaction once it is this large. */
     private static final int TURN_BYTES = 64 << 10;
 
     /** What a transaction costs in memory beyond its bytes, so that empty ones do not queue for free. */
     private static final int OVERHEAD_BYTES = 48;
 
+    /** For how long the transactions of a member that sent a false signature are checked apart from the others'. */
     private static final long APART_MILLIS = 60_000;
 
     /** A transaction that may go into a batch. */

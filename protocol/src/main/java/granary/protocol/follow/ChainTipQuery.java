@@ -24,6 +24,7 @@ import java.util.BitSet;
  * view that has not ended, and later answers do not move the bound.
  */
 final class ChainTipQuery {
+    /** How often the orderers are asked again until a quorum has named the tip. */
     private static final long RETRY_MILLIS = 500;
 
     private final Verifier verifier;

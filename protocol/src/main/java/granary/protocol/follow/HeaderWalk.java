@@ -22,7 +22,10 @@ import java.util.function.Supplier;
  * undo what the others have proven.
  */
 final class HeaderWalk {
-    /** A later answer still counts, so a slow network only causes more requests. */
+    /**
+     * How long a follower waits for a page of headers before it asks the next orderer too. A later answer still counts,
+     * so a slow network only causes more requests.
+     */
     private static final long PAGE_MILLIS = 500;
 
     private final Verifier verifier;

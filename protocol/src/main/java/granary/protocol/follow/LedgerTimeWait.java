@@ -17,6 +17,7 @@ import java.util.function.Consumer;
  * clock has a part in this, and no Byzantine orderer can shorten it, so the wait lasts for as long as finality stalls.
  */
 public final class LedgerTimeWait implements Machine {
+    /** How often {@code status --confirm} asks the next orderer for the tip. */
     private static final long POLL_MILLIS = 250;
 
     private final Host host;

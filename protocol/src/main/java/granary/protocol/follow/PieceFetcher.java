@@ -42,10 +42,15 @@ import java.util.function.Consumer;
  * only fill it further.
  */
 public final class PieceFetcher {
+    /** The shortest wait for a piece before another storage node is asked. */
     private static final long MIN_TIMEOUT_MILLIS = 60;
+    /** The longest wait for a piece before another storage node is asked. */
     private static final long MAX_TIMEOUT_MILLIS = 2000;
 
-    /** A member's link may need this long for the pieces that have been asked for. */
+    /**
+     * An audit's longest wait for a piece, while most storage nodes' answers are that late. A member's link may need
+     * this long for the pieces that have been asked for.
+     */
     private static final long PATIENT_TIMEOUT_MILLIS = 60_000;
 
     /** About how often a suspect node is asked in addition to the others, to see whether it serves again. */

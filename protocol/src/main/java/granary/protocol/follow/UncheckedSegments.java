@@ -13,7 +13,10 @@ import java.util.SequencedMap;
  * Byzantine orderers from crowding out the newest blocks.
  */
 final class UncheckedSegments {
-    /** A segment is small if it takes at most this much memory once it is decoded. */
+    /**
+     * A segment is small if it takes at most this much memory once it is decoded. Only one larger one may wait for its
+     * check.
+     */
     private static final int SMALL_BYTES = 512 << 10;
 
     /** A byte of a block takes at most this many once it is decoded. */

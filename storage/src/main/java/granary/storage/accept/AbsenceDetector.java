@@ -15,7 +15,10 @@ import java.util.Map;
  * liars can neither give that sign nor withhold it. A node that was only cut off shows it too, and then waits needlessly.
  */
 public final class AbsenceDetector {
-    /** Keep-alive probes find every dead link sooner than this. */
+    /**
+     * A storage node waits as after a start if its links to half of the orderers and half of the storage nodes break
+     * within this time. Keep-alive probes find every dead link sooner than this.
+     */
     private static final long TOGETHER_MILLIS = 15_000;
 
     private final Genesis genesis;

@@ -28,10 +28,16 @@ import org.jspecify.annotations.Nullable;
  * ordered. No lane shares anything with another, and so none can use up another's quota.
  */
 public final class LaneQuotas {
-    /** This is twice what a disperser has in flight, because a holder hears of blocks later than a client does. */
+    /**
+     * The unordered batches that one lane may have at one storage node. This is twice what a disperser has in flight,
+     * because a holder hears of blocks later than a client does.
+     */
     static final int MAX_UNORDERED = 2 * StorageMessage.MAX_OFFERED;
 
-    /** However much genesis reserves, an executor has little room for forwarded pieces. */
+    /**
+     * The most unordered weight that a lane may have while its pieces are still forwarded to executors, as long as
+     * blocks are prompt. However much genesis reserves, an executor has little room for forwarded pieces.
+     */
     private static final int MAX_FORWARDED_WEIGHT = 6 * BatchHeader.MAX_WEIGHT;
 
     /** A batch that counts against its lane until it is ordered, or the chain has passed that time. */

@@ -33,7 +33,11 @@ import java.util.List;
  * in one write, and only then has them acknowledged: that signature is a promise to serve each piece after any crash.
  */
 public final class PieceReceiver {
-    /** A block reaches a holder four messages after its date, so this shows messages of about two seconds or more. */
+    /**
+     * While the newest block that a storage node has followed is older than this, it forwards its piece whatever the
+     * piece's number, until the lane has a block's weight unordered. A block reaches a holder four messages after its
+     * date, so this shows messages of about two seconds or more.
+     */
     private static final long SLOW_CHAIN_MILLIS = 8000;
 
     private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}

@@ -28,6 +28,7 @@ public final class SharedDisperser implements Disperser.Owner {
     /** All members' waiting transactions share this limit. No member gets more than a client has in flight. */
     private static final int MAX_WAITING_BYTES = 48 << 20;
 
+    /** The transactions that may wait at a disperser from one member. */
     private static final int MAX_WAITING_BYTES_EACH = 10 << 20;
 
     private record ClientSubmission(int member, List<Bytes> transactions, long untilMillis, Clock clock)

@@ -26,6 +26,7 @@ import java.util.TreeMap;
  * liars can delay a true report by a round each, and cannot displace it.
  */
 public final class VoidBatchReports {
+    /** How often a storage node may ask for the proof of a void batch, about each lane and from each executor. */
     private static final long ROUND_MILLIS = 1000;
 
     /**

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  * count too, filled or not, and the ramp does not start again while they keep coming.
  */
 final class GapFillPacer {
+    /** The lowest rate at which a node rebuilds pieces that it never had. */
     private static final long LEAST_PER_SECOND = 4;
     /**
      * All repairing nodes together may always fill this many gaps a second, which costs the ledger little. A node that
@@ -22,19 +23,29 @@ final class GapFillPacer {
      */
     private static final long SHARED_PER_SECOND = 80;
 
+    /** The shortest wait before the first piece that the node never had is rebuilt. */
     private static final long LEAST_QUIET_MILLIS = 4000;
-    /** This wait is short, because a piece that the node owes must not wait behind the gaps. */
+    /**
+     * How often a waiting node looks again. This wait is short, because a piece that the node owes must not wait behind
+     * the gaps.
+     */
     private static final long RECHECK_MILLIS = 250;
 
+    /** The time in which a node aims to rebuild all the pieces that it never had. */
     private static final long FINISH_SECONDS = 30;
+    /** The burst that the rate allows, as a time at that rate. */
     private static final long BURST_MILLIS = 250;
 
     /** The rate doubles this often, for {@link #STEPS} steps. */
     private static final long STEP_MILLIS = 5000;
 
+    /** How many times the rate doubles while it ramps up. */
     private static final int STEPS = 5;
 
-    /** New gaps count for 45 to 50 s. Filling so many in 30 s outruns a steady stream of them by half. */
+    /**
+     * For how many steps newly missing pieces count towards the rate. New gaps count for 45 to 50 s. Filling so many in
+     * 30 s outruns a steady stream of them by half.
+     */
     private static final int RECENT_STEPS = 10;
 
     private final Clock clock;

@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * that has followed the losing branch deletes nothing that the other names.
  */
 final class PieceDeleter {
+    /** A node that has expired pieces asks an executor for a seal at most this often. */
     private static final long ASK_MILLIS = 500;
+    /** A seal counts if it is of one of the last so many blocks that the node has followed. */
     private static final int REMEMBERED_BLOCKS = 4096;
+    /** Expired pieces are deleted this many at a time. */
     private static final int PIECES_PER_WRITE = 256;
 
     private final Verifier verifier;

@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. */
 public final class PieceRepairer {
+    /** The batches that may be under repair at once. */
     private static final int MAX_BATCHES = 256;
+    /** A node that lacks more pieces than this tells the others that it is repairing in bulk. */
     private static final int BULK_PIECES = 64;
+    /** The total size of the batches that may be under repair at once. */
     private static final long MAX_BYTES = 16 << 20;
 
     private record Rebuilt(StoredPiece holding, @Nullable Verified<Evidence> evidence) {}

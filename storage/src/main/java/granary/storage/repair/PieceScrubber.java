@@ -22,12 +22,16 @@ import java.util.List;
  * in this code, so the node stops and keeps its data.
  */
 public final class PieceScrubber {
-    /** With one slice a second, a day's 3 GB of pieces takes under two hours. */
+    /** How much is checked at a time. With one slice a second, a day's 3 GB of pieces takes under two hours. */
     private static final int SLICE_BYTES = 512_000;
 
+    /** The pause between two slices. */
     private static final long SLICE_MILLIS = 1000;
+    /** The least that a piece counts towards a slice. */
     private static final int MIN_COST_BYTES = 1000;
+    /** The pieces that are read from the disk at a time. */
     private static final int PAGE = 4;
+    /** The pause between complete passes, in batch lifetimes. */
     private static final int REST_LIFETIMES = 10;
 
     private sealed interface Slice {}

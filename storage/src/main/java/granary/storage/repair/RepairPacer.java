@@ -14,15 +14,24 @@ import java.util.Arrays;
  * missing therefore pays for one repair, and the share is all spent on the backlog.
  */
 final class RepairPacer {
-    /** This rate repairs a day's 60 GB in 18 minutes, along with the 7.5 MB missed each second at peak load. */
+    /**
+     * The rate at which one node may read batches for repair. This rate repairs a day's 60 GB in 18 minutes, along with
+     * the 7.5 MB missed each second at peak load.
+     */
     static final long BYTES_PER_SECOND = 64_000_000;
 
+    /** How often a node announces that it is repairing in bulk. */
     static final long ANNOUNCE_MILLIS = 1000;
 
+    /** The rate that all repairing nodes share, beyond what the chain adds to their backlogs. */
     private static final long SHARED_BYTES_PER_SECOND = 2 * BYTES_PER_SECOND;
-    /** A small batch costs as many messages as a large one. This allows 3,000 a second; a day has 3.5 million at most. */
+    /**
+     * The least that a batch is charged. A small batch costs as many messages as a large one. This allows 3,000 a
+     * second; a day has 3.5 million at most.
+     */
     private static final int MIN_COST_BYTES = 16_000;
 
+    /** The burst that the rate of repair allows, as a time at that rate. */
     private static final long BURST_MILLIS = 100;
 
     private final Clock clock;

@@ -21,7 +21,9 @@ public final class RetentionTracker {
     /** A node that owes this many pieces cannot sign anyway, so it repairs them before it follows the chain further. */
     private static final int MAX_OWED = 4096;
 
+    /** The followed segments that may wait for the disk. */
     private static final int MAX_UNWRITTEN_SEGMENTS = 4;
+    /** How often a starting node checks whether it has reached the tip. */
     private static final long REVIEW_MILLIS = 250;
 
     private final NodeIdentity identity;

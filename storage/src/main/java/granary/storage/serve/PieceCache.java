@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Caches the pieces of the last few seconds, which are the ones that executors ask for. */
 public final class PieceCache {
+    /** The total size of the recent pieces that are served from memory. */
     private static final int MAX_BYTES = 8 << 20;
+    /** The number of recent pieces that are served from memory. */
     private static final int MAX_BATCHES = 1024;
 
     private final LinkedHashMap<BatchKey, StoredPiece> recent = new LinkedHashMap<>();

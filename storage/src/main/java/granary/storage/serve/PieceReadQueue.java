@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * kind take turns, under {@link PieceReadRates}. A refusal is sent at once, so that the reader can ask another node.
  */
 final class PieceReadQueue {
+    /** The requests that one reader may have waiting for the disk. */
     private static final int MAX_WAITING_EACH = 512;
+    /** The pieces that one task reads. */
     private static final int READS_PER_TASK = 16;
+    /** A task reads no further piece once it has read this much. */
     private static final int BYTES_PER_TASK = 2 << 20;
     /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
@@ -31,6 +34,7 @@ final class PieceReadQueue {
     /** A request that waits for room on its link is looked at again so often, and refused once it is so old. */
     private static final long ROOM_POLL_MILLIS = 50;
 
+    /** The age at which a request that finds no room is refused. */
     private static final long ROOM_PATIENCE_MILLIS = 2000;
 
     private record Request(int owner, Peer reader, BatchKey key, long cameMillis) {}

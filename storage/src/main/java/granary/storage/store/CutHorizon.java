@@ -20,6 +20,11 @@ import granary.protocol.genesis.Timing;
  * @param slowMillis the horizon that the last two slow blocks in a row have set
  */
 public record CutHorizon(boolean afterSlowBlock, long slowMillis) implements Encodable {
+    /**
+     * How far a batch's cut time may be ahead of the chain that the node has followed. With the batch lifetime, it is
+     * how long a node waits to be ready after a start. After two blocks in a row that each took over 3 s, the lead is a
+     * batch lifetime.
+     */
     public static final long LEAD_MILLIS = 5000;
 
     static final CutHorizon FIRST = new CutHorizon(false, Long.MIN_VALUE);

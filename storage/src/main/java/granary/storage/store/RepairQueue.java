@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A queue on disk of ordered batches whose pieces this node lacks. A day's worth would not fit in memory. */
 public final class RepairQueue {
+    /** The entries of the queue that are read from the disk at a time. */
     private static final int PAGE = 32;
 
     /** An item stays on disk until it is {@linkplain #remove removed}, so after a crash it is simply taken again. */

@@ -32,10 +32,15 @@ import java.util.Set;
  * nodes.
  */
 public final class ChainServer {
+    /** The disk reads that may be under way for followers and peers. */
     private static final int MAX_READS_AT_ONCE = 2;
+    /** The rate at which all members together are sent final blocks. */
     private static final long MEMBERS_BYTES_PER_SECOND = 16 << 20;
+    /** The rate at which all nodes together are sent final blocks. */
     private static final long NODES_BYTES_PER_SECOND = 64 << 20;
+    /** The burst that the members' rate allows, and so does the nodes'. */
     private static final long BURST_BYTES = FinalBlocks.MAX_SEGMENT_BYTES;
+    /** What each header in an answer is charged. */
     private static final long HEADER_BYTES = 128;
 
     /** A request costs this much beyond its answer, which bounds the rate of requests too. */

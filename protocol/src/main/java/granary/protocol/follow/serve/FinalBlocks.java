@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads final blocks by height, and cuts chain segments from them. Not every block has a finalization of its own. */
 public interface FinalBlocks {
+    /** A segment of the chain takes no further block once it is this large. */
     int MAX_SEGMENT_BYTES = 1 << 20;
 
-    /** A longer bridge would have to be read and sent again with every segment below it, so the segment is detached. */
+    /**
+     * The most headers that a segment carries from its last block to a finalization. Beyond that, its receiver fetches
+     * them in pages. A longer bridge would have to be read and sent again with every segment below it, so the segment
+     * is detached.
+     */
     int MAX_BRIDGE_HEADERS = 1024;
 
     /** Headers are stored only inside their blocks, so a page ends once this much has been read for it. */

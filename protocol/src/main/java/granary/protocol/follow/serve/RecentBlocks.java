@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Caches the last few final blocks, so that peers that keep up with the chain are served without a disk read. */
 public final class RecentBlocks implements FinalBlocks {
+    /** The final blocks that are served from memory. */
     private static final int KEPT = 32;
 
     private final NavigableMap<Long, Entry> byHeight = new TreeMap<>();
