@@ -27,4 +27,4 @@ A network took 1,000 transfers a second for twelve minutes, so that each storage
 
 The pace does not follow the load. A pass begins with the newest pieces, and by reading, it never gets past them while pieces come faster than it reads. It then rereads no old piece until the load falls.
 At full size a node stores 25.4 bytes of each transfer, so that would begin somewhere between 14,000 and 20,000 a second. A day of 120 million transfers averages a tenth of that.
-No promise says how soon rot is found, so this has no number as a bug. But the two hours for a day's pieces in [scaling](../docs/scaling.md) are those of a quiet node.
+No promise says how soon rot is found, so this has no number as a bug. But the two hours for a day's pieces in [scaling](scaling.md) are those of a quiet node.

@@ -4,7 +4,7 @@
 
 Members must be able to replace nodes, keys and software while the ledger runs. A first proposal was written on paper, before lanes
 existed. It was then held against the code and modelled in Spin, before anything was built. The result is
-[the design](../docs/design/epochs.md). The table says how each change was found, since most came from reading and few from a search.
+[the design](epochs-design.md). The table says how each change was found, since most came from reading and few from a search.
 
 ## What changed
 

@@ -204,7 +204,7 @@ at 234,000 a second.
 It has 77,000 fat batches, where 24 real hours have 3.5 million thin ones. So the same machines also ran 12 minutes at a real day's
 mean of 1,400 a second, with the same faults, on `439ea8a`. The worst p99 was 423 ms, with no violation. But the wiped
 node healed about 1,500 batches a second, and **at that rate a real day would take about 40 minutes, and miss the half hour**.
-The audit made about 100,000 transfers a second, with nothing to spare. [Scaling](../docs/scaling.md) goes on from there.
+The audit made about 100,000 transfers a second, with nothing to spare. [Scaling](scaling.md) goes on from there.
 
 ### Machines and commands
 

@@ -1,5 +1,5 @@
 /*
- * The end of an epoch, as docs/design/epochs.md designs it: the old orderers finalize the opening
+ * The end of an epoch, as journal/epochs-design.md designs it: the old orderers finalize the opening
  * block of the next epoch, and the new ones build on it. Shows that there is one chain, one block
  * at each height and one charter for the next epoch, whatever the leaders propose.
  *

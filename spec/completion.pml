@@ -1,5 +1,5 @@
 /*
- * Storage through two boundaries, as docs/design/epochs.md designs it. There are four seats: three
+ * Storage through two boundaries, as journal/epochs-design.md designs it. There are four seats: three
  * acknowledgements certify a batch, and any two seats' pieces rebuild it. Each boundary may give any
  * seats to newcomers, or all of them. Shows that an ordered batch can always be rebuilt from honest
  * nodes that a reader would ask.

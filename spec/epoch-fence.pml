@@ -1,5 +1,5 @@
 /*
- * The fence across boundaries, as docs/design/epochs.md designs it. Honest nodes crash and lose
+ * The fence across boundaries, as journal/epochs-design.md designs it. Honest nodes crash and lose
  * their disks beside a liar, and an empty disk knows only genesis. Shows that no honest node signs
  * again in a view whose vote it has forgotten. The guard keeps all other votes from conflicting.
  *

@@ -1,5 +1,5 @@
 /*
- * Progress through a boundary, as docs/design/epochs.md designs it. Shows that, once messages
+ * Progress through a boundary, as journal/epochs-design.md designs it. Shows that, once messages
  * arrive, the opening block becomes final, the new committee finalizes a successor, and each of its
  * honest nodes gets the old blocks.
  *

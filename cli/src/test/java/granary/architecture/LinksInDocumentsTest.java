@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The documents point into the code and at each other, so moving a file or renaming a heading can break them. */
 class LinksInDocumentsTest {
     private static final List<String> FOLDERS =
-            List.of(".", "docs", "docs/design", "journal", "journal/bugs", "spec", "clients/typescript");
+            List.of(".", "docs", "journal", "journal/bugs", "spec", "clients/typescript");
     private static final Pattern RELATIVE_LINK =
             Pattern.compile("(?:]\\(|src=\"|srcset=\")([^):\"#\\s]*)(?:#([^)\\s]+))?[)\"]");
     private static final Pattern CODE_BLOCK = Pattern.compile("(?s)```.*?```");

@@ -1,10 +1,10 @@
 # A year of history, and a thousand nodes
 
-This is arithmetic, not measurement. Its inputs come from [the day of history](../journal/figures-under-faults.md#a-day-of-history), and
+This is arithmetic, not measurement. Its inputs come from [the day of history](figures-under-faults.md#a-day-of-history), and
 nothing here has been run at these sizes.
 
 **It describes the design before there were lanes.** A block now has one certificate for all its batches, and there are 90 batches a second, not 40.
-[Four minutes, scaled to a day,](../journal/figures-under-faults.md#a-days-disk) give 854 GB in all layers together, where the old design gave 875: orderers keep less, and the others more.
+[Four minutes, scaled to a day,](figures-under-faults.md#a-days-disk) give 854 GB in all layers together, where the old design gave 875: orderers keep less, and the others more.
 The cost of repair grows with the number of batches, so expect the first of the limits below to be about twice as bad.
 
 **In short:** a year fits on ordinary disks and does not slow a transfer. What breaks first is *recovery*: replacing a
@@ -26,8 +26,8 @@ as much as costs for each byte.
 Twelve minutes at the mean rate, scaled to a day, filled 4.4, 11.4 and 17 GB; half of the last was old checkpoints.
 
 So 22 TB of transactions a year occupy 254 TB in all. **The layer that holds no transaction holds the most**: each
-orderer keeps 41 signatures for every batch, for ever. An executor also needs room for its checkpoints. Since that run they have [files of their own](../journal/one-register.md), which are deleted
-as they age. [Sizing](operations.md#sizing) says what to allow.
+orderer keeps 41 signatures for every batch, for ever. An executor also needs room for its checkpoints. Since that run they have [files of their own](one-register.md), which are deleted
+as they age. [Sizing](../docs/operations.md#sizing) says what to allow.
 
 ## A year
 
@@ -93,9 +93,27 @@ disperser's link would be full before it sent a single piece. Next comes coding,
 batch at ten times the cost. Checking signatures is no obstacle: about a tenth of a core.
 
 Aggregate signatures would make a certificate about 250 bytes at any size. They [lose at 104
-nodes](../journal/certificate-signatures.md), and would be a necessity well before 1,000. A longer interval between blocks divides the fixed
+nodes](certificate-signatures.md), and would be a necessity well before 1,000. A longer interval between blocks divides the fixed
 costs, at the price of latency.
 
 **More nodes buy no speed.** Every executor runs every transfer, and every storage node takes part in every batch. They buy
 tolerance of more faults, and that counts by owner: 45 members cannot make more than 45 independent seats in a layer. A
 thousand *machines* are better spent on one node each, on clients, and on auditors.
+
+## The sizes of that design
+
+The table is for one node at the peak of 40,000 transfers a second, with a signature each and 500 bytes, as [measured on separate machines](before-the-lanes.md#on-separate-machines)
+with Zen 5 processors, before there were lanes and ticks. A day is 120 million transfers spread over 24 hours.
+
+| | Cores | Memory | Sends | Receives | Disk |
+|---|---:|---:|---:|---:|---|
+| Ordering | 0.13 | 250 MB | 0.5 MB/s | under 1 MB/s | by time under load, not by transfers: **11 GB a day** |
+| Storage | 0.1 | 430 MB | 4.5 MB/s | 1 MB/s | 25.4 bytes a transfer, and more in thin batches: **4.4 GB a day** |
+| Storage, as a disperser | 0.5 | 430 MB | 24 MB/s | 6 MB/s | the same |
+| Execution | 0.8 | 8 GB, of 24 offered | 1 to 3 MB/s | 21 MB/s | 69 bytes a transfer for good: **8.6 GB a day**. Checkpoints take up to about three times the register's size, and are deleted as they age; allow 25 |
+| Execution, [keeping the index](../docs/statements.md#indexers) (measured on one machine) | a tenth more | the same, and up to twice that during a replay | | | 125 bytes a transfer more: **15 GB a day**. Its checkpoints are deleted in the same way; allow 45 in all |
+
+Only the storage nodes that genesis names ever disperse, and a member's client does so when it [leaves the shortcut](../docs/operations.md#members-off-the-shortcut). Storage's and execution's bytes grow with the rate: at 120,000 a second an executor
+receives 62 MB/s, and a disperser sends about 70. History is never deleted, so the disks grow for good. The ordering and storage nodes
+ran with `shared_machine = true`; alone they may take a heap of 1 GB. On a shared machine the limits are 512 MiB for an orderer and 384 for a storage node,
+which is [what Byzantine peers can make them hold](all-bounds.md#what-was-wrong). The table was measured with limits of 208, and uncollected garbage eventually fills whatever heap is allowed. A storage node that is repairing its pieces reads up to 64 MB/s more.

@@ -1,8 +1,8 @@
 # Epochs: changing members, nodes, keys and software
 
 **This is a design. None of it is built.** Today members, nodes and keys are fixed at genesis. The rules of the boundary, of its
-fence and of the hand-over of data are [checked by Spin](../../spec/README.md#epochs) on four nodes. The rest is argued only, and all times are
-estimates. [The journal](../../journal/epochs.md) says what else was considered, and how the design was attacked. Figures are for the standard network.
+fence and of the hand-over of data are [checked by Spin](../spec/README.md#epochs) on four nodes. The rest is argued only, and all times are
+estimates. [The journal](epochs.md) says what else was considered, and how the design was attacked. Figures are for the standard network.
 
 ## In short
 
@@ -308,7 +308,7 @@ No process restarts, and ordering does not wait for execution. The opening block
 trip, while clients are already sending again. Over 40 ms round trips, receipts should pause for about half a second, and a transfer
 that was under way should take about a second. Each faulty leader adds what it does today, about 175 ms, so three in a row would bring the pause to a second.
 With ten faulty orderers in fixed seats, about one epoch in 37 begins so. **The second is therefore a target to be measured, and no bound.** In the terms of
-[the bound on the wait](../bounded-wait.md), a transfer that meets a boundary starts again 3δ after the handover is made.
+[the bound on the wait](../docs/bounded-wait.md), a transfer that meets a boundary starts again 3δ after the handover is made.
 
 ## Upgrades
 
@@ -317,7 +317,7 @@ one at a time, and a charter then activates the version from its opening block o
 handover to its directory, leaves its disk as it is, stops, and says which version it needs. So does a client.
 
 Two ends with no version in common say so, and neither blames the other. A disk's format changes only after the activation, so going back to the old release works until then. An unknown format already
-[stops a node and is never taken for damage](../../journal/unreadable-data.md). Old rules stay in the code, for the audit. No version
+[stops a node and is never taken for damage](unreadable-data.md). Old rules stay in the code, for the audit. No version
 may find a transaction malformed that an earlier one took, since a client would call invalid what has already run. A data folder
 of each format is kept in the repository, and every later release must open it. The layouts of
 the charter and the handover never change, apart from their two opaque fields, so every release can check every handover's signatures.
@@ -337,7 +337,7 @@ with their signers, whether it is complete, and whose ready signatures it has. `
 
 ## Layouts
 
-The notation is that of [the formats](../formats.md). Tags and kinds take the next free numbers when this is built.
+The notation is that of [the formats](../docs/formats.md). Tags and kinds take the next free numbers when this is built.
 
 ```
 Terms          u8 version, Member*u16, Committee ordering, Committee storage, Committee execution,
