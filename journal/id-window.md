@@ -93,3 +93,21 @@ operator who is told to watch a gauge has no bound. So the alert on the register
 A member who puts a whole window's ids into one second makes one large table, whose doubling pauses the executor, and bins
 of about 2 MB. Both are bounded, and neither was measured. Stored results and their index are never pruned: 69 bytes a
 transfer is about 8 GB for the 120 million transfers of a day.
+
+## The heap of release 0.3.0, part by part
+
+A replay needs every part of one ledger but the fixed 1,024 MiB a second time, and 128 MiB more.
+
+| Part | Bytes each | Bounded by | 45 members, 2 million accounts, 70,000 a second |
+|---|---:|---|---:|
+| Ids | 90 | the capacity over 306 s, the reservations' depth, and 1.5 million that are not yet indexed | 1,977 MiB |
+| Payment keys | 24, and their table | the capacity over 300 s, and the reservations' depth | 547 MiB |
+| Accounts | 500 | each member's limit, by default 100,000 | 2,146 MiB |
+| Holds | 640 | twice each member's limit, by default 20,000 | 1,099 MiB |
+| The file of founding accounts | 52, and 32 for each further key | genesis | 99 MiB |
+| Working memory | | 1,024 MiB, and 8 for each member | 1,384 MiB |
+| The garbage collector | | a quarter of the rest | 1,813 MiB |
+| One ledger | | | 9,065 MiB |
+| Uses of keys that wait for the disk | 208 | 1.5 million, and the collector's quarter | 366 MiB |
+| Snapshots that peers are downloading | 1 | each record, for each other executor; and 96 MiB, and the collector's quarter | 211 MiB |
+| **The heap,** with room for a replay | | | **17,587 MiB** |
