@@ -52,8 +52,8 @@ The file's path is marked too, but decides only between exit codes 2 and 3, for 
 ## Runs of release 0.2
 
 An old id shows 36 bits of its run's name. Outcomes are imported under those bits, whether they come from a journal or from the ledger, so overlapping and stale journals simply add parts.
-The ledger shows no memo, so a payment that no journal has matches any row that differs from it only in a memo. Nor does it show what a refused payment was for. Such a row counts as
-unsent, and is signed without `--retry-refused`. It moved nothing, so it is not paid twice.
+A feed shows no memo and no refusal, so the transactions that no journal has are fetched from storage. At first they were read from the feeds, and a refused row was then signed again unasked
+([B822](bugs/B822-a-forgotten-refusal-was-paid.md)). A run without a name is recognised only by its `.run` file. Without that, its file asks for the name that 0.2 printed.
 
 ## Measured
 

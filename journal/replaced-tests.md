@@ -1047,7 +1047,7 @@ These await a second reader.
 
 ## `pay` and `account import` without journals
 
-No second reader has checked these yet. `Paying` and `RacingRuns` run in `SettlementIT`, on real nodes.
+`Paying` and `RacingRuns` run in `SettlementIT`, on real nodes.
 
 | Deleted | Its promise is now tested by |
 |---|---|
@@ -1059,6 +1059,19 @@ No second reader has checked these yet. `Paying` and `RacingRuns` run in `Settle
 | Two cases of `AccountImportIT` that planted a transaction in its journal | `twoImportsAtOnceFromTwoFolders...` and `aRowThatIsChangedWhileItsImportIsPaused...`. A changed row no longer waits for the old one to expire, since only one of them can open the account |
 | Five cases of `RememberedFloorTest`, and the restored floor in `RestoredJournalsIT` ([B197](bugs/B197-restored-floor-file.md)) | `StaleExecutorsIT.aFolderThatWasRestoredStillReflectsTheTransferThatItReported` |
 | Two cases of `ExitCodeTest` about folders that are known to be new | `aMistypedLineIsInDoubtSinceAnyFolderMayHavePaidItsFile` |
+
+A second reader, who wrote none of them, compared these with 9fc37213's, row by row.
+
+| Row | As strict? |
+|---|---|
+| Restores | For new runs, yes. For runs of 0.2.0, nothing had replaced the tests of forgotten refusals and memos, and the code failed them ([B822](bugs/B822-a-forgotten-refusal-was-paid.md)). Added: `StaleOldJournalsIT` and `Paying.aRowWithAnotherMemo...`. Two old demands are dropped, and `pay` stops where it went on: a run that no folder knows is not recognised without its name, and two offices cannot share a name |
+| The matcher | Stricter: every file that had to ask still does, and so does one with other amounts in another path |
+| The window | Yes, between the three tests. None lets a signed row of `pay` itself expire; `killedInTheMiddle...` leaves some in flight |
+| A problem after rows were paid | No: nothing had an account go bad in a half-paid run. Added: `RacingRuns.theCommandRetriesARefusal...` |
+| Refusals | No: no test gave the command `--retry-refused` any more. The same new test does |
+| `account import` | Yes. `killedAgainAndAgain...` covers what was signed and never sent |
+| The floor | Yes. The five cases were of the detector, and the new test demands the fresh balance itself, with three stale executors of four |
+| Exit codes | Stricter: it demands 3 in every folder |
 
 ## The gateway's journal
 
@@ -1097,7 +1110,8 @@ after a loss, `DU01` for parts of a file, the same report from `--check`, and a 
 Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than a caller may. The other looked in the statement for the number of the IBAN's new holder, which is shown by that IBAN. We first blamed a load that ended too soon, so it now also goes on until that holder has paid.
 ## Seeds side by side
 
-`HeavyMemberTest` and `BurstBeforeTenLeadersTest` looped over seeds 1 to 4, and now have one case for each, with the same load and bound. Four cases share a heap of 12 GiB, where one had 3 GiB. No second reader has checked this yet.
+`HeavyMemberTest` and `BurstBeforeTenLeadersTest` looped over seeds 1 to 4, and now have one case for each, with the same load and bound. Four cases share a heap of 12 GiB, where one had 3 GiB. A second reader found it as strict: seeds, load, faults and bound are those of 9fc37213, and the time is simulated.
+
 ## Tests that five live executors, or a given-up attestation, made possible
 
 With [the echo](echo.md), saving needs nine executors, and only confirmed blocks are finished. No seed, load or deadline changed. None of these has had its second reader yet.

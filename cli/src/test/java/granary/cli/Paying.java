@@ -115,6 +115,18 @@ abstract class Paying {
     }
 
     @Test
+    void aRowWithAnotherMemoDoesNotPassForOneThatWasPaid() throws IOException {
+        String rows = "from,to,amount,asset,memo\n118,119,5,UNIT@0,north field\n";
+        Path file = Files.writeString(granary.dir().resolve("memo.csv"), rows);
+        granary.run("pay ~/memo.csv --run memo").done();
+
+        Files.writeString(file, rows.replace("north", "south"));
+
+        granary.run("pay ~/memo.csv --run memo").wasStoppedInDoubt("has paid 5 minor units from 118 to 119");
+        assertThat(gains(119)).containsExactly(5L);
+    }
+
+    @Test
     void severalFoldersAtOnceAndOneWithAnOldCachePayARunOnceAndAgree(@TempDir Path elsewhere) throws IOException {
         var folders = new ArrayList<Terminal>();
         try (LocalNetwork network = LocalNetwork.open(granary.dir())) {

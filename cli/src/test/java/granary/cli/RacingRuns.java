@@ -186,6 +186,24 @@ abstract class RacingRuns {
     }
 
     @Test
+    void theCommandRetriesARefusalOnlyWhenAskedAndSaysThatRowsWereSentWhileItCannot() throws IOException {
+        pay(
+                named(first, "thaw", row(225, 226, 5), row(225, 227, 5)),
+                () -> granary.run("account freeze 226").done());
+        Files.writeString(
+                granary.dir().resolve("thaw.csv"), "from,to,amount,asset\n225,226,5,UNIT@0\n225,227,5,UNIT@0");
+
+        granary.run("pay ~/thaw.csv --run thaw --retry-refused").wasStoppedInDoubt("account 226 is frozen");
+        granary.run("account thaw 226").done();
+        granary.run("pay ~/thaw.csv --run thaw").json(ExitCode.REFUSED);
+        granary.run("pay ~/thaw.csv --run thaw --retry-refused").done();
+        granary.run("pay ~/thaw.csv --run thaw --retry-refused").done();
+        granary.run("pay ~/thaw.csv --run thaw").done();
+
+        assertThat(gains(226, 227)).containsExactly(5L, 5L);
+    }
+
+    @Test
     void ofTwoFormsOfAFileThatBothLookedNewOnlyOnePays() {
         FileRun one = first.of(List.of(row(213, 214, 5)), Optional.empty(), false);
         FileRun.Look lookedNew = one.look();

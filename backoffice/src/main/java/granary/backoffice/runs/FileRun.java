@@ -122,7 +122,7 @@ public final class FileRun {
     }
 
     private void mark(RunHistory history, List<Payment> owed, String source) {
-        var marks = new PairMarks(log, names, history.id());
+        var marks = new PairMarks(log, names, history.id(), history.oldId());
         if (isNamed) {
             marks.takeOrShare(owed);
         } else {
@@ -133,10 +133,12 @@ public final class FileRun {
     }
 
     private void requireOwnPairs(RunHistory history, List<Payment> owed, KeyView view) {
-        new PairMarks(log, names, history.id()).contested(owed, view).ifPresent(payment -> {
-            throw RunStoppedException.needsName(
-                    "another run has payments from %d to %d".formatted(payment.from(), payment.to()));
-        });
+        new PairMarks(log, names, history.id(), history.oldId())
+                .contested(owed, view)
+                .ifPresent(payment -> {
+                    throw RunStoppedException.needsName(
+                            "another run has payments from %d to %d".formatted(payment.from(), payment.to()));
+                });
     }
 
     /** Returns the history after one try. Another process may have opened that version, or paid a row that the file lacks. */

@@ -18,6 +18,9 @@ record OldManifest(String name, String source, List<Payment> payments) {
     private static final String SUFFIX = ".run";
 
     static List<OldManifest> allIn(Path folder) {
+        if (Files.notExists(folder)) {
+            return List.of();
+        }
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file -> file.toString().endsWith(SUFFIX))
                     .sorted()

@@ -13,16 +13,17 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,8 @@ import java.util.stream.Stream;
 public final class OldRuns implements OldPayer {
     static final String ID_KIND = "pay";
 
+    private static final String FOLDER = "payments";
+
     /** That release called a run whose name was lost after its fingerprint. */
     private static final Pattern RECOVERED = Pattern.compile("recovered-[0-9a-f]{12}");
 
@@ -46,8 +49,7 @@ public final class OldRuns implements OldPayer {
 
     private static final int ROWS_IN_A_PART = 65_536;
 
-    /** @param hadMemo whether the payment had a memo that is lost */
-    private record OldRow(Payment payment, boolean hadMemo, OldOutcome ended) {}
+    private record OldRow(Payment payment, OldOutcome ended) {}
 
     static long fingerprintOf(String name, OldIds ids) {
         long whole = RECOVERED.matcher(name).matches()
@@ -68,15 +70,17 @@ public final class OldRuns implements OldPayer {
 
     @Override
     public List<Path> journalsIn(Path dir) {
-        return List.of(dir.resolve("payments/journal"));
+        return List.of(dir.resolve(FOLDER).resolve("journal"));
+    }
+
+    @Override
+    public void importFiles(Path dir, LogImport into) {
+        OldManifest.allIn(dir.resolve(FOLDER)).forEach(manifest -> importManifest(manifest, into));
     }
 
     /** The journal has each run's transactions in lots, under {@code NAME/NUMBER}. */
     @Override
     public void importJournal(OldJournal journal, LogImport into) {
-        for (OldManifest manifest : OldManifest.allIn(journal.folder().resolveSibling("."))) {
-            importManifest(manifest, into);
-        }
         List<String> runs = journal.signed("")
                 .map(lot -> lot.key().substring(0, lot.key().indexOf('/')))
                 .distinct()
@@ -89,36 +93,45 @@ public final class OldRuns implements OldPayer {
         }
     }
 
-    /** A trace of a refusal shows neither payee nor amount. It moved nothing, so its row simply counts as unsent. */
+    /**
+     * Only its body shows a payment's memo, or what a refused one was for. A refusal that did not use its id is left out,
+     * since it may be of a stranger's copy.
+     */
     @Override
     public void importTraces(List<OldTrace> traces, LogImport into) {
-        Map<Long, List<OldRow>> byRun = new TreeMap<>();
-        for (OldTrace trace : traces) {
-            long run = into.ids().fingerprintIn(trace.key());
-            if ((run & CHECK_BITS) == 0
-                    && trace.ended().settled()
-                    && trace.entry().isPresent()) {
-                var payment = new Payment(
-                        trace.payment().orElseThrow(), trace.entry().get().reference(), Bytes.EMPTY);
-                // The lowest bit of the serial number says whether there was a memo, which no entry shows.
-                boolean hadMemo = OldIds.serialIn(trace.key().id()) % 2 == 1;
-                byRun.computeIfAbsent(run, _ -> new ArrayList<>()).add(new OldRow(payment, hadMemo, trace.ended()));
-            }
-        }
-        byRun.forEach((run, rows) -> importPart(run, rows, into));
+        traces.stream()
+                .filter(trace -> trace.ended().outcome().filter(Outcome::usesId).isPresent())
+                .filter(trace -> (into.ids().fingerprintIn(trace.key()) & CHECK_BITS) == 0)
+                .collect(Collectors.groupingBy(
+                        trace -> into.ids().fingerprintIn(trace.key()), TreeMap::new, Collectors.toList()))
+                .forEach((run, own) -> own.stream()
+                        .gather(Gatherers.windowFixed(ROWS_IN_A_PART))
+                        .forEachOrdered(some -> importPart(
+                                run,
+                                rowsOf(
+                                                into.bodies(some),
+                                                some.stream()
+                                                        .map(OldTrace::ended)
+                                                        .toList())
+                                        .toList(),
+                                into)));
     }
 
     private static Stream<OldRow> rowsOf(List<Transaction> lot, OldJournal journal, LogImport into) {
-        List<OldOutcome> outcomes =
-                into.outcomes(journal, lot.stream().map(Transaction::key).toList());
-        return IntStream.range(0, lot.size())
-                .filter(index -> outcomes.get(index).outcome().isPresent())
+        return rowsOf(
+                lot.stream().map(Transaction::body).toList(),
+                into.outcomes(journal, lot.stream().map(Transaction::key).toList()));
+    }
+
+    /** An id can have a run's form by chance, and its transaction may then be no payment. */
+    private static Stream<OldRow> rowsOf(List<TransactionBody> bodies, List<OldOutcome> outcomes) {
+        return IntStream.range(0, bodies.size())
+                .filter(index -> outcomes.get(index).outcome().isPresent()
+                        && bodies.get(index).operations().stream().allMatch(Operation.Transfer.class::isInstance))
                 .mapToObj(index -> {
-                    TransactionBody body = lot.get(index).body();
+                    TransactionBody body = bodies.get(index);
                     return new OldRow(
-                            new Payment(Route.paymentIn(body), body.reference(), body.memo()),
-                            false,
-                            outcomes.get(index));
+                            new Payment(Route.paymentIn(body), body.reference(), body.memo()), outcomes.get(index));
                 });
     }
 
@@ -127,7 +140,7 @@ public final class OldRuns implements OldPayer {
         var names = new RunKeys(into.secret());
         long run = fingerprintOf(manifest.name(), into.ids());
         importPart(run, List.of(), into);
-        var marks = new PairMarks(logOf(into), names, names.oldRun(run));
+        var marks = new PairMarks(logOf(into), names, names.oldRun(run), names.oldRun(run));
         marks.takeOrShare(manifest.payments());
         marks.log().mark(Stream.of(names.source(manifest.source())), marks.owner());
         if (UNNAMED.matcher(manifest.name()).matches()) {
@@ -153,7 +166,7 @@ public final class OldRuns implements OldPayer {
                         names.item(part, position),
                         outcomes.get(position).row(),
                         outcomes.get(position).asNote())));
-        new PairMarks(log, names, run)
+        new PairMarks(log, names, run, run)
                 .takeOrShare(rows.stream().map(OldRow::payment).toList());
     }
 
@@ -170,7 +183,6 @@ public final class OldRuns implements OldPayer {
         OldOutcome ended = row.ended();
         return new RowOutcome(
                 names.row(row.payment()),
-                row.hadMemo(),
                 row.payment().transfer(),
                 ended.transaction(),
                 ended.outcome().orElseThrow(),

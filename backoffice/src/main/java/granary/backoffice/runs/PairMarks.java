@@ -3,6 +3,7 @@ package granary.backoffice.runs;
 import granary.client.keys.KeyView;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -10,8 +11,10 @@ import java.util.stream.Stream;
 /**
  * The marks by which a run shows which payers and payees it pays. Amounts and references are left out, since those are
  * what a correction or a spreadsheet changes. A pair costs at most two keys, however many runs pay it.
+ *
+ * @param oldRun the key under which an import may have marked pairs for the same run
  */
-record PairMarks(RunLog log, RunKeys names, PaymentKey run) {
+record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
     /** Takes the pairs that are free, and leaves no trace on the others. */
     void takeFree(List<Payment> payments) {
         log.mark(payments.stream().map(names::pair), owner());
@@ -35,7 +38,7 @@ record PairMarks(RunLog log, RunKeys names, PaymentKey run) {
     }
 
     Fingerprint owner() {
-        return new Fingerprint(run.high(), run.low());
+        return markOf(run);
     }
 
     private Stream<PaymentKey> pairsOf(List<Payment> payments) {
@@ -43,6 +46,13 @@ record PairMarks(RunLog log, RunKeys names, PaymentKey run) {
     }
 
     private boolean isOthers(PaymentKey pair, KeyView view) {
-        return view.find(pair).filter(use -> !use.fingerprint().equals(owner())).isPresent();
+        return view.find(pair)
+                .map(KeyUse::fingerprint)
+                .filter(mark -> !mark.equals(owner()) && !mark.equals(markOf(oldRun)))
+                .isPresent();
+    }
+
+    private static Fingerprint markOf(PaymentKey run) {
+        return new Fingerprint(run.high(), run.low());
     }
 }

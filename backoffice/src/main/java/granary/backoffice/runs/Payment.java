@@ -15,10 +15,6 @@ public record Payment(Operation.Transfer transfer, String reference, Bytes memo)
         return transfer.to();
     }
 
-    Payment withoutMemo() {
-        return new Payment(transfer, reference, Bytes.EMPTY);
-    }
-
     @Override
     public void write(LayoutWriter out) {
         out.i64(from()).i64(to()).i64(transfer.amount()).text(reference).sized(memo.array());

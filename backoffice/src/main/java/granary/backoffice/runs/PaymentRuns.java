@@ -131,10 +131,13 @@ public final class PaymentRuns {
         return names;
     }
 
+    /** Release 0.2's name for the rows may be imported after they were paid under their own, which then stands. */
     private String nameOf(RunRows rows) {
-        return log.view().find(names.oldName(rows.digest())).flatMap(Note::in).orElse(null)
-                        instanceof Note.Other(Bytes name)
+        KeyView view = log.view();
+        String own = "rows-%.20s".formatted(rows.digest());
+        return view.find(names.oldName(rows.digest())).flatMap(Note::in).orElse(null) instanceof Note.Other(Bytes name)
+                        && !outline(own, view).exists()
                 ? new String(name.array(), StandardCharsets.UTF_8)
-                : "rows-%.20s".formatted(rows.digest());
+                : own;
     }
 }

@@ -11,20 +11,9 @@ import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.TransactionKey;
 import java.util.Optional;
 
-/**
- * The final outcome of one row's transaction, as the key log has it.
- *
- * @param anyMemo whether the row had a memo that is lost, and so is left out of the fingerprint. That is true only of a
- *     payment that a journal of release 0.2 had forgotten
- */
+/** The final outcome of one row's transaction, as the key log has it. */
 public record RowOutcome(
-        Fingerprint row,
-        boolean anyMemo,
-        Transfer transfer,
-        TransactionKey transaction,
-        Outcome outcome,
-        long height,
-        int position) {
+        Fingerprint row, Transfer transfer, TransactionKey transaction, Outcome outcome, long height, int position) {
     public boolean isSettled() {
         return outcome == Outcome.SETTLED;
     }
@@ -40,7 +29,6 @@ public record RowOutcome(
         if (!use.note()) {
             return Optional.of(new RowOutcome(
                     use.fingerprint(),
-                    false,
                     transfer(use.transaction(), new LayoutReader(use.detail().array())),
                     use.transaction(),
                     use.outcome(),
@@ -51,17 +39,14 @@ public record RowOutcome(
             var in = new LayoutReader(content.array());
             TransactionKey old = TransactionKey.read(in);
             return Optional.of(new RowOutcome(
-                    use.fingerprint(), in.flag(), transfer(old, in), old, Outcome.ofCode(in.u8()), in.i64(), in.i32()));
+                    use.fingerprint(), transfer(old, in), old, Outcome.ofCode(in.u8()), in.i64(), in.i32()));
         }
         return Optional.empty();
     }
 
     /** Returns the note that stands for a transaction of release 0.2, which had no claim. */
     Note asNote() {
-        var out = new LayoutWriter()
-                .put(transaction)
-                .flag(anyMemo)
-                .raw(detailOf(transfer).array());
+        var out = new LayoutWriter().put(transaction).raw(detailOf(transfer).array());
         return new Note.Other(
                 Bytes.wrap(out.u8(outcome.code()).i64(height).i32(position).toArray()));
     }

@@ -14,9 +14,16 @@ import java.util.Optional;
 /**
  * All that a view of the key log has of one run.
  *
+ * @param oldId the run's key among those of release 0.2, whether or not it is one
  * @param old what release 0.2 did in this run
  */
-record RunHistory(PaymentKey id, List<RowOutcome> old, List<RunVersion> versions, boolean cancelled, long height) {
+record RunHistory(
+        PaymentKey id,
+        PaymentKey oldId,
+        List<RowOutcome> old,
+        List<RunVersion> versions,
+        boolean cancelled,
+        long height) {
     static RunHistory read(RunOutline outline, KeyView view) {
         var versions = new ArrayList<RunVersion>();
         for (RunVersion.Opening opening : outline.openings()) {
@@ -25,9 +32,14 @@ record RunHistory(PaymentKey id, List<RowOutcome> old, List<RunVersion> versions
                     opening, items, items.stream().map(view::find).toList()));
         }
         Map<TransactionKey, RowOutcome> old = new LinkedHashMap<>();
-        outline.oldOutcomes(view)
-                .forEach(one -> old.merge(one.transaction(), one, (first, second) -> first.anyMemo() ? second : first));
-        return new RunHistory(outline.id(), List.copyOf(old.values()), versions, outline.cancelled(), view.height());
+        outline.oldOutcomes(view).forEach(one -> old.putIfAbsent(one.transaction(), one));
+        return new RunHistory(
+                outline.id(),
+                outline.oldRun(),
+                List.copyOf(old.values()),
+                versions,
+                outline.cancelled(),
+                view.height());
     }
 
     boolean exists() {
@@ -77,6 +89,7 @@ record RunHistory(PaymentKey id, List<RowOutcome> old, List<RunVersion> versions
         all.set(all.size() - 1, later);
         return new RunHistory(
                 id,
+                oldId,
                 old,
                 all,
                 cancelled || later.notes().anyMatch(Note.Cancelled.class::isInstance),

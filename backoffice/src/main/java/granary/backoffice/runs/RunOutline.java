@@ -31,9 +31,10 @@ record RunOutline(
                 instanceof Note.Opened(int count)) {
             oldParts.add(count);
         }
-        // An old run may have had two names, and goes on as one run under either.
-        PaymentKey id =
-                !oldParts.isEmpty() && view.find(names.version(named, 0)).isEmpty() ? oldRun : named;
+        // An old run of which something ran may have had two names, and goes on as one run under either. The first
+        // upgrade finds all of those, so a folder that is imported later moves no run to other keys.
+        boolean ranBefore = oldParts.stream().anyMatch(count -> count > 0);
+        PaymentKey id = ranBefore && view.find(names.version(named, 0)).isEmpty() ? oldRun : named;
         var openings = new ArrayList<RunVersion.Opening>();
         Optional<KeyUse> next = view.find(names.version(id, 0));
         while (next.flatMap(RunVersion.Opening::in).isPresent()) {

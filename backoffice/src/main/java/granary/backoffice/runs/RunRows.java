@@ -64,31 +64,22 @@ final class RunRows {
     /** Payments are matched before refusals, so a row that was refused and then paid counts as paid. */
     Match match(List<RowOutcome> outcomes) {
         List<Optional<RowOutcome>> byRow = new ArrayList<>(Collections.nCopies(size(), Optional.empty()));
-        var strays = new ArrayList<RowOutcome>();
-        strays.addAll(assign(
-                outcomes.stream()
-                        .filter(one -> one.isSettled() && !one.anyMemo())
-                        .toList(),
-                byRow));
-        strays.addAll(assign(outcomes.stream().filter(RowOutcome::anyMemo).toList(), byRow));
+        List<RowOutcome> strays =
+                assign(outcomes.stream().filter(RowOutcome::isSettled).toList(), byRow);
         var _ = assign(outcomes.stream().filter(one -> !one.isSettled()).toList(), byRow);
         return new Match(
                 byRow, sorted.stream().filter(row -> byRow.get(row).isEmpty()).toList(), strays);
     }
 
-    /** Returns the outcomes that are left over. Either all of them have lost their memos, or none has. */
+    /** Returns the outcomes that are left over. */
     private List<RowOutcome> assign(List<RowOutcome> outcomes, List<Optional<RowOutcome>> byRow) {
         if (outcomes.isEmpty()) {
             return List.of();
         }
-        boolean anyMemo = outcomes.getFirst().anyMemo();
         Map<Fingerprint, Deque<Integer>> free = new HashMap<>();
         for (int row : sorted) {
-            if (byRow.get(row).isEmpty() && (!anyMemo || payment(row).memo().length() > 0)) {
-                free.computeIfAbsent(
-                                anyMemo ? names.row(payment(row).withoutMemo()) : fingerprint(row),
-                                _ -> new ArrayDeque<>(1))
-                        .add(row);
+            if (byRow.get(row).isEmpty()) {
+                free.computeIfAbsent(fingerprint(row), _ -> new ArrayDeque<>(1)).add(row);
             }
         }
         var left = new ArrayList<RowOutcome>();

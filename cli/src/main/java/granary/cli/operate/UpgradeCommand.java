@@ -12,7 +12,11 @@ import granary.client.upgrade.OldPayer;
 import granary.client.upgrade.Upgrade;
 import granary.gateway.GatewayConfig;
 import granary.gateway.keys.OldGateway;
+import granary.gateway.watch.TransactionArchive;
+import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Timing;
+import granary.protocol.verify.Verifier;
+import granary.runtime.ClientRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +43,8 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
                 return ExitCode.DONE;
             }
             try (var session = new ClientSession(ledger, ledger.defaultMember());
-                    Upgrade upgrade = begin(ledger, session, common::progress)) {
+                    var runtime = new ClientRuntime(1);
+                    Upgrade upgrade = begin(ledger, session, runtime, common::progress)) {
                 // Any node may have kept an old transaction back, so its whole window must pass.
                 Timing timing = ledger.genesis().timing();
                 Upgrade.Summary done = upgrade.run(
@@ -64,7 +69,8 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
             return;
         }
         try (var session = new ClientSession(ledger, ledger.defaultMember());
-                Upgrade upgrade = begin(ledger, session, progress)) {
+                var runtime = new ClientRuntime(1);
+                Upgrade upgrade = begin(ledger, session, runtime, progress)) {
             if (!upgrade.isDone()) {
                 progress.accept("Upgrading the gateway and 'pay' from release 0.2.");
                 Timing timing = ledger.genesis().timing();
@@ -85,11 +91,15 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
                 new OldFilePayer(gateway.fileJournal(), IbanTable.read(gateway.ibans())));
     }
 
-    private static Upgrade begin(LedgerAccess ledger, ClientSession session, Consumer<String> progress) {
+    private static Upgrade begin(
+            LedgerAccess ledger, ClientSession session, ClientRuntime runtime, Consumer<String> progress) {
         int member = ledger.defaultMember();
+        var archive = new TransactionArchive(
+                runtime, new Verifier(ledger.genesis(), Ed25519.SCHEME), ledger.clientKey(member));
         return new Upgrade(
                 ledger.dir().resolve(ClientSession.KEY_CACHE),
                 session.client(),
+                (height, wanted, timeLeft) -> archive.fetch(height, wanted, timeLeft, _ -> {}),
                 ledger.genesis(),
                 member,
                 ledger.clientKey(member),

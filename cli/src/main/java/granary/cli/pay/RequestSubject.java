@@ -16,6 +16,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.runtime.SetupException;
 import java.util.List;
+import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An {@code Idempotency-Key} of the member's gateways. */
@@ -71,12 +72,20 @@ final class RequestSubject implements PaymentSubject {
                                 Json.object().put("outcome", "unused").put("height", height),
                                 "unused at height %d. A request that is on its way may still use it."
                                         .formatted(height));
-            case RequestState.Traced(TransactionKey transaction) ->
+            case RequestState.Traced(Optional<TransactionKey> ran)
+            when ran.isEmpty() ->
+                context.common()
+                        .print(
+                                Json.object().put("outcome", "forgotten"),
+                                "forgotten: the id that it names may have run in release 0.2. Look for it in the feed.");
+            case RequestState.Traced(Optional<TransactionKey> ran) -> {
+                TransactionKey transaction = ran.orElseThrow();
                 context.common()
                         .print(
                                 Json.putKey(Json.object(), transaction).put("outcome", "forgotten"),
                                 "forgotten: transaction %s of account %d ran under it in release 0.2. Find that in the feed."
                                         .formatted(transaction.id(), transaction.origin()));
+            }
             case RequestState.Single(KeyOutcome outcome) ->
                 context.common()
                         .print(

@@ -30,19 +30,19 @@ record RunSubject(String name) implements PaymentSubject {
     private static RunStatus print(RunStatus status, Context context) {
         context.session().rememberOrWarn(status.height(), context.common()::progress);
         String words = "The run %s is %s, as of height %d.".formatted(status.run(), status.state(), status.height());
-        context.common()
-                .print(
-                        status.fields(),
-                        status.rows() == 0
-                                ? words
-                                : "%s%nOf its %,d rows, %,d are settled, %,d refused and %,d cancelled, and %,d may still be paid."
-                                        .formatted(
-                                                words,
-                                                status.rows(),
-                                                status.settled(),
-                                                status.refused(),
-                                                status.cancelled(),
-                                                status.open()));
+        context.common().print(status.fields(), words + rowsInWords(status));
         return status;
+    }
+
+    private static String rowsInWords(RunStatus status) {
+        if (status.state() == RunStatus.State.IMPORTED) {
+            return "%nRelease 0.2 had %,d of its rows settled and %,d refused. 'pay --check' says whether its file has more."
+                    .formatted(status.settled(), status.refused());
+        }
+        return status.rows() == 0
+                ? ""
+                : "%nOf its %,d rows, %,d are settled, %,d refused and %,d cancelled, and %,d may still be paid."
+                        .formatted(
+                                status.rows(), status.settled(), status.refused(), status.cancelled(), status.open());
     }
 }

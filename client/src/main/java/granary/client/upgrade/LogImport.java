@@ -6,6 +6,7 @@ import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,9 +53,14 @@ public final class LogImport {
         return PaymentKeys.within(OldHistory.PATIENCE);
     }
 
-    /** Returns how each transaction ended, by the journal, or else by the ledger. None can still run. */
+    /** Returns how each transaction ended, by the journal, or else by the ledger. It waits for any that can still run. */
     public List<OldOutcome> outcomes(OldJournal journal, List<TransactionKey> transactions) {
         return history.outcomes(transactions, journal::outcome);
+    }
+
+    /** Fetches from storage the body of each trace, all of which must have used their ids. */
+    public List<TransactionBody> bodies(List<OldTrace> traces) {
+        return history.bodies(traces.stream().map(OldTrace::ended).toList());
     }
 
     /** Writes each note whose key is unused. Of notes with one key, the first counts. */

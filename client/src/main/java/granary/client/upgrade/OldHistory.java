@@ -2,27 +2,38 @@ package granary.client.upgrade;
 
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
+import granary.client.keys.PaymentKeys;
 import granary.client.trade.TradeException;
+import granary.protocol.genesis.Timing;
 import granary.protocol.register.MemberBook;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Result;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -33,11 +44,19 @@ final class OldHistory {
 
     private static final int FEEDS_AT_ONCE = 8;
     private static final int OUTCOMES_AT_ONCE = 512;
+    private static final long ANNOUNCED_SLACK_MILLIS = 10_000;
 
     private final GranaryClient client;
+    private final OldBlocks blocks;
+    private final Timing timing;
+    private final Consumer<String> progress;
+    private long announcedMillis;
 
-    OldHistory(GranaryClient client) {
+    OldHistory(GranaryClient client, OldBlocks blocks, Timing timing, Consumer<String> progress) {
         this.client = client;
+        this.blocks = blocks;
+        this.timing = timing;
+        this.progress = progress;
     }
 
     List<OldOutcome> outcomes(List<TransactionKey> keys, Function<TransactionKey, Optional<OldOutcome>> known) {
@@ -46,11 +65,46 @@ final class OldHistory {
                 .flatMap(some -> some.stream()
                         .map(key -> known.apply(key)
                                 .map(CompletableFuture::completedFuture)
-                                .orElseGet(() -> client.outcome(key, PATIENCE).thenApply(OldHistory::ended)))
+                                .orElseGet(() -> outcome(key)))
                         .toList()
                         .stream())
                 .map(outcome -> proven(outcome, "no executor proved how an old transaction ended"))
                 .toList();
+    }
+
+    /** Returns the bodies of transactions that have used their ids, in the same order. */
+    List<TransactionBody> bodies(List<OldOutcome> ran) {
+        var bodies = new HashMap<TransactionKey, TransactionBody>();
+        Map<Long, Set<TransactionKey>> byBlock = ran.stream()
+                .collect(Collectors.groupingBy(
+                        OldOutcome::height, Collectors.mapping(OldOutcome::transaction, Collectors.toSet())));
+        try {
+            for (var block : byBlock.entrySet()) {
+                blocks.fetch(block.getKey(), block.getValue(), PaymentKeys.within(PATIENCE))
+                        .forEach((key, transaction) -> bodies.put(key, transaction.body()));
+            }
+        } catch (TimeoutException e) {
+            throw new TradeException(TradeException.Reason.UNANSWERED, e.getMessage() + " in time");
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new TradeException(TradeException.Reason.UNANSWERED, "the upgrade was interrupted");
+        }
+        return ran.stream()
+                .map(each -> Objects.requireNonNull(bodies.get(each.transaction())))
+                .toList();
+    }
+
+    /** That a transaction never ran can be proven only once its window has closed. */
+    private CompletableFuture<OldOutcome> outcome(TransactionKey key) {
+        long closesMillis = key.id().timeMillis() + timing.idWindowMillis();
+        long nowMillis = System.currentTimeMillis();
+        if (closesMillis > Math.max(nowMillis, announcedMillis)) {
+            announcedMillis = closesMillis + ANNOUNCED_SLACK_MILLIS;
+            progress.accept("Release 0.2 left a transaction without an answer, which may take until %s."
+                    .formatted(Instant.ofEpochMilli(announcedMillis).truncatedTo(ChronoUnit.SECONDS)));
+        }
+        return client.outcome(key, PATIENCE.plusMillis(Math.max(0, closesMillis - nowMillis)))
+                .thenApply(OldHistory::ended);
     }
 
     /**

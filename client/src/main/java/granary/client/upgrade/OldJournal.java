@@ -78,11 +78,11 @@ public final class OldJournal implements AutoCloseable {
             if (disk != null) {
                 disk.close();
             }
-            throw new SetupException(
-                    ("cannot read the journal in %s: %s. Stop its payer, or put back a copy of any age. If there is"
-                                    + " none, move it away: its keys will still not pay again")
-                            .formatted(folder, e.getMessage()),
-                    e);
+            String advice = e instanceof DiskFailedException
+                    ? "cannot open the journal in %s. If a gateway or 'pay' of release 0.2 is running there, stop it (%s)"
+                    : "cannot read the journal in %s: %s. Put back a copy of any age. If there is none, move it away:"
+                            + " its keys will still not pay again";
+            throw new SetupException(advice.formatted(folder, e.getMessage()), e);
         }
     }
 

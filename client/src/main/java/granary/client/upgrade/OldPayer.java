@@ -19,6 +19,9 @@ public interface OldPayer {
 
     void importJournal(OldJournal journal, LogImport into);
 
+    /** Imports what the payer kept outside its journals, whether or not those are still there. It is called first. */
+    default void importFiles(Path dir, LogImport into) {}
+
     /** Is called once, after all the journals, with the traces in the order of the ledger. */
     void importTraces(List<OldTrace> traces, LogImport into);
 }

@@ -58,6 +58,7 @@ public final class Upgrade implements AutoCloseable {
     public Upgrade(
             Path cacheFolder,
             GranaryClient client,
+            OldBlocks blocks,
             Genesis genesis,
             int member,
             Signer memberKey,
@@ -65,7 +66,7 @@ public final class Upgrade implements AutoCloseable {
         this.genesis = genesis;
         this.memberKey = memberKey;
         this.progress = progress;
-        history = new OldHistory(client);
+        history = new OldHistory(client, blocks, genesis.timing(), progress);
         LOGS.forEach(log -> logs.put(
                 log,
                 PaymentKeys.openToUpgrade(
@@ -96,6 +97,7 @@ public final class Upgrade implements AutoCloseable {
                 .toList();
         long height = awaitQuiet(lingering);
         for (Source source : sources) {
+            source.payer().importFiles(dir, source.into());
             for (OldJournal journal : source.journals()) {
                 progress.accept("Importing " + journal.folder() + ".");
                 source.payer().importJournal(journal, source.into());

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -59,9 +60,14 @@ record KeyReport(GatewayServices services, ApiCall call) {
                                 .formatted(height))
                         .with("height", Json.object().numberNode(height));
             }
-            case RequestState.Traced(TransactionKey transaction) -> {
-                call.grant().requireAccount(transaction.origin());
-                throw TracedRequests.forgotten(transaction);
+            case RequestState.Traced(Optional<TransactionKey> transaction) -> {
+                transaction.ifPresent(ran -> call.grant().requireAccount(ran.origin()));
+                throw transaction
+                        .map(TracedRequests::forgotten)
+                        .orElseGet(
+                                () -> Problem.KEY_FORGOTTEN.because(
+                                        "this key names an id from the time of release 0.2, and no journal had its request."
+                                                + " Send that very request to get its outcome, or look for the id in the feed"));
             }
             case RequestState.Bulk bulk -> {
                 bulk.opening().payers().forEach(call.grant()::requireAccount);

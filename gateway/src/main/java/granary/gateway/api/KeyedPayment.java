@@ -13,6 +13,7 @@ import granary.gateway.http.ProblemException;
 import granary.gateway.keys.BulkOpening;
 import granary.gateway.keys.KeyChain;
 import granary.gateway.keys.KeyOutcome;
+import granary.gateway.keys.OldRequests;
 import granary.gateway.keys.RequestKeys;
 import granary.gateway.keys.RequestState;
 import granary.protocol.keys.Fingerprint;
@@ -76,8 +77,9 @@ final class KeyedPayment {
 
     RequestState pay(IdempotencyKey key, KeyView view) throws InterruptedException, TimeoutException {
         Optional<KeyUse> found = keys.find(view, key);
-        if (found.isEmpty()) {
-            found = new TracedRequests(services, call, request, fingerprint).find(key, view);
+        Optional<RequestState> traced = traced(key, view, found);
+        if (traced.isPresent()) {
+            return traced.get();
         }
         KeyAnswer answer = found.<KeyAnswer>map(use -> new KeyAnswer.Used(use, Optional.empty()))
                 .orElseGet(() -> claim(new KeyChain(keys.names(), key.text()), view));
@@ -92,6 +94,19 @@ final class KeyedPayment {
             return keys.stateOf(use, keys.log().view(call::timeLeft));
         }
         return new RequestState.Bulk(opening.get(), payItems(keys.itemsOf(use, opening.get())));
+    }
+
+    /** If the use is of this very request, only a trace that has paid in its place says more. */
+    private Optional<RequestState> traced(IdempotencyKey key, KeyView view, Optional<KeyUse> found)
+            throws InterruptedException, TimeoutException {
+        List<OldRequests.Trace> others = keys.otherTraces(view, key, found);
+        Optional<KeyUse> own = found.filter(use -> use.fingerprint().equals(fingerprint));
+        if (!others.isEmpty() && own.isPresent()) {
+            boolean hasPaid = keys.stateOf(own.get(), view).hasPaid();
+            others =
+                    others.stream().filter(trace -> trace.hasPaid() && !hasPaid).toList();
+        }
+        return new TracedRequests(services, call, request, fingerprint).among(others);
     }
 
     /** Returns the first use that does not pass on, unless the time runs out. */

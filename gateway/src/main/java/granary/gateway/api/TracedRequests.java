@@ -1,20 +1,19 @@
 package granary.gateway.api;
 
-import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.client.upgrade.LogImport;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
-import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
+import granary.gateway.keys.BulkOpening;
+import granary.gateway.keys.KeyOutcome;
 import granary.gateway.keys.OldRequests;
+import granary.gateway.keys.RequestState;
 import granary.protocol.keys.Fingerprint;
-import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,28 +33,39 @@ record TracedRequests(GatewayServices services, ApiCall call, PaymentRequest req
                         .formatted(transaction.id(), transaction.origin()));
     }
 
-    /** Returns the note of the key's old request, which may be one that expired. Throws if another request ran. */
-    Optional<KeyUse> find(IdempotencyKey key, KeyView view) throws InterruptedException, TimeoutException {
-        if (services.requestKeys().old().isEmpty()) {
-            return Optional.empty();
-        }
-        OldRequests old = services.requestKeys().old().get();
-        // A trace of other payers has the same fingerprint by chance.
-        Optional<OldRequests.Trace> trace = old.traces(view, key.oldSpellings()).stream()
+    /**
+     * Returns the outcome of this request, if one of the traces is of it. Throws if one may be, as when it is of only a
+     * part of a bulk.
+     */
+    Optional<RequestState> among(List<OldRequests.Trace> traces) throws InterruptedException, TimeoutException {
+        // A trace of other payers has the same fingerprint by chance, or was another gateway's caller's.
+        List<OldRequests.Trace> likely = traces.stream()
                 .filter(some -> some.transactions().stream()
                         .anyMatch(ran -> request.mayHaveOrigin(ran.transaction().origin())))
-                .max(Comparator.comparing(OldRequests.Trace::hasPaid));
-        if (trace.isEmpty()) {
-            return old.journalled(view, key.oldSpellings(), false);
+                .toList();
+        for (OldRequests.Trace trace : likely) {
+            if (trace.transactions().size() == request.size() && isRequested(trace.transactions())) {
+                return Optional.of(record(trace));
+            }
         }
-        List<Note.Earlier> ran = trace.get().transactions();
+        if (likely.isEmpty()) {
+            return Optional.empty();
+        }
+        call.grant().requireAccount(likely.getFirst().first().origin());
+        throw forgotten(likely.getFirst().first());
+    }
+
+    /** Another request may have the key's note already, and this one is then compared anew at each retry. */
+    private RequestState record(OldRequests.Trace trace) {
+        List<Note.Earlier> ran = trace.transactions();
         ran.forEach(each -> call.grant().requireAccount(each.transaction().origin()));
-        if (ran.size() != request.size() || !isRequested(ran)) {
-            throw forgotten(ran.getFirst().transaction());
-        }
-        List<KeyedNote> notes = old.notes(trace.get().spelling(), fingerprint, ran);
-        var _ = write(notes.subList(0, notes.size() - 1));
-        return Optional.of(write(List.of(notes.getLast())).getFirst());
+        List<KeyedNote> notes = services.requestKeys().old().orElseThrow().notes(trace.spelling(), fingerprint, ran);
+        write(notes.subList(0, notes.size() - 1));
+        write(List.of(notes.getLast()));
+        List<KeyOutcome> outcomes = ran.stream().map(KeyOutcome::of).toList();
+        return ran.size() == 1
+                ? new RequestState.Single(outcomes.getFirst())
+                : new RequestState.Bulk(new BulkOpening(ran.size(), List.of(), true), outcomes);
     }
 
     private boolean isRequested(List<Note.Earlier> ran) throws InterruptedException, TimeoutException {
@@ -74,7 +84,7 @@ record TracedRequests(GatewayServices services, ApiCall call, PaymentRequest req
         }
     }
 
-    private List<KeyUse> write(List<KeyedNote> notes) {
-        return LogImport.requireUsed(services.requestKeys().log().write(notes, call::timeLeft));
+    private void write(List<KeyedNote> notes) {
+        var _ = LogImport.requireUsed(services.requestKeys().log().write(notes, call::timeLeft));
     }
 }

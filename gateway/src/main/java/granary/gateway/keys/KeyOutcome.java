@@ -94,7 +94,7 @@ public sealed interface KeyOutcome {
         return of(new KeyAnswer.Used(use, Optional.empty()));
     }
 
-    private static KeyOutcome of(Note.Earlier note) {
+    static KeyOutcome of(Note.Earlier note) {
         return note.outcome()
                 .<KeyOutcome>map(outcome ->
                         new Ran(note.transaction(), outcome, note.height(), note.position(), Optional.empty()))

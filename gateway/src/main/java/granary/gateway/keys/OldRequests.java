@@ -8,9 +8,14 @@ import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.state.Outcome;
+import granary.protocol.transaction.TransactionKey;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,21 +26,39 @@ public record OldRequests(RequestNames names, OldIds ids) {
     /** The last bits of an old fingerprint came from the secret of one journal, which may be lost. */
     static final int JOURNAL_BITS = 12;
 
+    /** The key of a request whose ids the caller chose began with the latest of them. */
+    private static final Pattern CHOSEN_ID = Pattern.compile("id:(\\p{XDigit}{8})-(\\p{XDigit}{4})-7");
+
     /** What ran of one request that no journal had, in the request's order. */
     public record Trace(String spelling, List<Note.Earlier> transactions) {
         public boolean hasPaid() {
-            return transactions.stream().anyMatch(each -> each.outcome().equals(Optional.of(Outcome.SETTLED)));
+            return OldRequests.hasPaid(transactions);
+        }
+
+        public TransactionKey first() {
+            return transactions.getFirst().transaction();
         }
     }
 
-    /** Returns the note of a journal's request under one of these spellings, of which something ran, or else nothing. */
-    public Optional<KeyUse> journalled(KeyView view, List<String> spellings, boolean ran) {
-        return spellings.stream()
-                .flatMap(spelling -> view.find(names.old(spelling, ran)).stream())
+    /** Returns the time of the id that the key names, if it names one. */
+    static Optional<Long> idTimeIn(String spelling) {
+        Matcher id = CHOSEN_ID.matcher(spelling);
+        return id.lookingAt()
+                ? Optional.of(HexFormat.fromHexDigitsToLong(id.group(1) + id.group(2)))
+                : Optional.empty();
+    }
+
+    /** Returns the note of a journal's request under one of these spellings, and rather one that has paid. */
+    public Optional<KeyUse> journalled(KeyView view, List<String> spellings) {
+        return Stream.of(true, false)
+                .flatMap(paid -> spellings.stream().map(spelling -> names.old(spelling, paid)))
+                .flatMap(key -> view.find(key).stream())
                 .findFirst();
     }
 
-    /** A short fingerprint has 36 bits, so some of these may be of other keys. */
+    /**
+     * Returns the traces, with those that have paid first. A short fingerprint has 36 bits, so some may be of other keys.
+     */
     public List<Trace> traces(KeyView view, List<String> spellings) {
         return spellings.stream()
                 .flatMap(spelling -> {
@@ -43,13 +66,13 @@ public record OldRequests(RequestNames names, OldIds ids) {
                     return series(view, 0, index -> names.trace(shortFingerprint, index))
                             .map(first -> new Trace(spelling, withItems(view, first)));
                 })
+                .sorted(Comparator.comparing(Trace::hasPaid).reversed())
                 .toList();
     }
 
     /** Returns the notes that record an old request. The last is the request's own, and any before it are a bulk's items. */
     public List<KeyedNote> notes(String spelling, Fingerprint fingerprint, List<Note.Earlier> transactions) {
-        PaymentKey key = names.old(
-                spelling, transactions.stream().anyMatch(each -> each.outcome().isPresent()));
+        PaymentKey key = names.old(spelling, hasPaid(transactions));
         if (transactions.size() == 1) {
             return List.of(new KeyedNote(key, fingerprint, transactions.getFirst()));
         }
@@ -61,6 +84,10 @@ public record OldRequests(RequestNames names, OldIds ids) {
                         Stream.of(
                                 new KeyedNote(key, fingerprint, new BulkOpening(items.size(), List.of(), true).note())))
                 .toList();
+    }
+
+    private static boolean hasPaid(List<Note.Earlier> transactions) {
+        return transactions.stream().anyMatch(each -> each.outcome().equals(Optional.of(Outcome.SETTLED)));
     }
 
     private List<Note.Earlier> withItems(KeyView view, Note.Earlier first) {

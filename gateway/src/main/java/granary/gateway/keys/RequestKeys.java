@@ -12,11 +12,14 @@ import granary.gateway.http.IdempotencyKey;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Looks up and cancels idempotency keys, for the gateway and for the commands. It never pays, and is thread-safe. */
 public final class RequestKeys {
@@ -53,14 +56,27 @@ public final class RequestKeys {
         return old;
     }
 
-    /**
-     * Returns the use that binds the key to a request or cancels it. An old request that never ran is not among these,
-     * since a trace may show that another copy of its journal has paid it.
-     */
+    /** Returns the use that binds the key to a request or cancels it. */
     public Optional<KeyUse> find(KeyView view, IdempotencyKey key) {
         return key.parsed()
                 .flatMap(name -> new KeyChain(names, name).endIn(view).use())
-                .or(() -> old.flatMap(requests -> requests.journalled(view, key.oldSpellings(), true)));
+                .or(() -> old.flatMap(requests -> requests.journalled(view, key.oldSpellings())));
+    }
+
+    /**
+     * Returns what release 0.2 ran under the key besides its known request. Each of its gateways had keys of its own, so
+     * there may be several requests, and several tries of one.
+     */
+    public List<OldRequests.Trace> otherTraces(KeyView view, IdempotencyKey key, Optional<KeyUse> known) {
+        List<OldRequests.Trace> traces =
+                old.map(requests -> requests.traces(view, key.oldSpellings())).orElse(List.of());
+        if (traces.isEmpty() || known.isEmpty()) {
+            return traces;
+        }
+        Set<TransactionKey> own = stateOf(known.get(), view).outcomes().stream()
+                .flatMap(outcome -> outcome.key().stream())
+                .collect(Collectors.toSet());
+        return traces.stream().filter(trace -> !own.contains(trace.first())).toList();
     }
 
     /** Unless the answer is final, it reflects what any of the member's gateways had reported when this call began. */
@@ -75,8 +91,8 @@ public final class RequestKeys {
     public RequestState cancel(IdempotencyKey key, Supplier<Duration> timeLeft, Canceller canceller) {
         KeyView view = log.view(timeLeft);
         Optional<KeyUse> found = find(view, key);
-        if (found.isEmpty() && !(stateIn(view, key) instanceof RequestState.Unused)) {
-            return stateIn(view, key);
+        if (stateIn(view, key) instanceof RequestState.Traced traced) {
+            return traced;
         }
         KeyUse use = found.orElseGet(() -> cancelChain(new KeyChain(names, key.text()), view, timeLeft, canceller));
         Optional<BulkOpening> bulk = BulkOpening.in(use).filter(opening -> !opening.old());
@@ -108,16 +124,29 @@ public final class RequestKeys {
                 .orElseGet(() -> new RequestState.Single(KeyOutcome.of(use)));
     }
 
+    /** A key is not reported as unpaid while a trace says that it may have paid. */
     private RequestState stateIn(KeyView view, IdempotencyKey key) {
-        return find(view, key)
-                .map(use -> stateOf(use, view))
-                .or(() -> old.flatMap(requests -> requests.traces(view, key.oldSpellings()).stream()
+        Optional<KeyUse> found = find(view, key);
+        Optional<RequestState> known = found.map(use -> stateOf(use, view));
+        return known.filter(RequestState::hasPaid)
+                .or(() -> otherTraces(view, key, found).stream()
+                        .filter(trace -> trace.hasPaid() || known.isEmpty())
                         .findFirst()
-                        .map(trace -> new RequestState.Traced(
-                                trace.transactions().getFirst().transaction()))))
-                .or(() -> old.flatMap(requests -> requests.journalled(view, key.oldSpellings(), false))
-                        .map(use -> stateOf(use, view)))
-                .orElseGet(() -> new RequestState.Unused(view.height()));
+                        .map(trace -> new RequestState.Traced(Optional.of(trace.first()))))
+                .or(() -> known)
+                .orElseGet(() -> namesAnOldId(view, key)
+                        ? new RequestState.Traced(Optional.empty())
+                        : new RequestState.Unused(view.height()));
+    }
+
+    /** Release 0.2 let a caller choose its id, if the key named it. Such a request left no trace of its key. */
+    private boolean namesAnOldId(KeyView view, IdempotencyKey key) {
+        return old.isPresent()
+                && key.oldSpellings().stream()
+                        .flatMap(spelling -> OldRequests.idTimeIn(spelling).stream())
+                        .anyMatch(millis -> view.find(PaymentKeys.UPGRADED)
+                                .filter(upgraded -> millis < upgraded.timeMillis())
+                                .isPresent());
     }
 
     private KeyUse cancelChain(KeyChain chain, KeyView view, Supplier<Duration> timeLeft, Canceller canceller) {

@@ -27,9 +27,9 @@ public record RequestNames(PaymentSecret secret) {
         return secret.key("request", out -> out.text(name).i32(index));
     }
 
-    /** One copy of a journal may have a request that never ran, and another copy the same request as paid. */
-    PaymentKey old(String spelling, boolean ran) {
-        return secret.key(ran ? "old request" : "expired old request", spelling);
+    /** One journal may have a request that expired or was refused, and another the same request as paid. */
+    PaymentKey old(String spelling, boolean paid) {
+        return secret.key(paid ? "old request" : "unpaid old request", spelling);
     }
 
     /** Names the first transaction of each old request whose ids had this short fingerprint. */

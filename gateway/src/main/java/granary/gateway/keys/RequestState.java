@@ -1,7 +1,9 @@
 package granary.gateway.keys;
 
+import granary.protocol.state.Outcome;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
+import java.util.Optional;
 
 /** All that the ledger knows of an {@code Idempotency-Key}. */
 public sealed interface RequestState {
@@ -17,6 +19,11 @@ public sealed interface RequestState {
                         .allMatch(each -> each instanceof KeyOutcome.Withheld || each instanceof KeyOutcome.Expired);
     }
 
+    default boolean hasPaid() {
+        return outcomes().stream()
+                .anyMatch(each -> each instanceof KeyOutcome.Ran ran && ran.outcome() == Outcome.SETTLED);
+    }
+
     record Unused(long height) implements RequestState {}
 
     record Single(KeyOutcome outcome) implements RequestState {
@@ -28,6 +35,10 @@ public sealed interface RequestState {
 
     record Bulk(BulkOpening opening, List<KeyOutcome> outcomes) implements RequestState {}
 
-    /** No journal had the key, but a transaction of release 0.2 has its short fingerprint. That can be by chance. */
-    record Traced(TransactionKey transaction) implements RequestState {}
+    /**
+     * No journal had the key, but release 0.2 may have run something under it.
+     *
+     * @param transaction has the key's short fingerprint. It is empty if the key names an id of the caller's, which has none
+     */
+    record Traced(Optional<TransactionKey> transaction) implements RequestState {}
 }
