@@ -292,6 +292,11 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B803](B803-a-slash-in-a-name.md) | A paid key with a slash read as unused, and another key was cancelled in its place | fixed |
 | [B804](B804-a-header-joined-with-no-space.md) | A key that a proxy had joined with itself was another key | fixed |
 | [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
+| [B820](B820-one-key-of-two-old-gateways.md) | A key that two gateways of 0.2.0 had used kept only one of its answers | fixed |
+| [B821](B821-up-gave-up-on-an-unanswered-payment.md) | `up` failed if 0.2.0 had been killed with a payment unanswered | fixed |
+| [B822](B822-a-forgotten-refusal-was-paid.md) | A row that 0.2.0 had had refused was signed again unasked | fixed |
+| [B823](B823-old-runs-imported-late-or-in-part.md) | An old run could lose its name, or move to other keys | fixed |
+| [B824](B824-old-keys-that-name-an-id.md) | An old key that named the caller's own id could be cancelled after it had paid | fixed |
 
 ## What the fixes cost together
 

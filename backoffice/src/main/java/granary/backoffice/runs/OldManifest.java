@@ -45,7 +45,9 @@ record OldManifest(String name, String source, List<Payment> payments) {
             });
         } catch (IOException | MalformedException e) {
             throw new SetupException(
-                    "cannot read %s: %s. Move it away: its run will still not pay again".formatted(file, e), e);
+                    "cannot read %s: %s. Move it away: its run will still not pay again"
+                            .formatted(file, e.getMessage()),
+                    e);
         }
     }
 
