@@ -57,16 +57,11 @@ public record OldGateway(UnaryOperator<Path> dataIn) implements OldPayer {
         return List.of(dataIn.apply(dir).resolve("journal"));
     }
 
-    /** A caller's own id may be dated any time ahead. It runs at most once anyway, so its outcome is not awaited. */
     @Override
     public void importJournal(OldJournal journal, LogImport into) {
         var old = new OldRequests(new RequestNames(into.secret()), into.ids());
-        long nowMillis = into.keys().view(into.patience()).timeMillis();
         into.write(journal.signed("")
                 .filter(entry -> journal.signedUnder(entry.key() + SECOND_ENTRY).isEmpty())
-                .filter(entry -> OldRequests.idTimeIn(entry.key())
-                        .filter(millis -> millis > nowMillis)
-                        .isEmpty())
                 .flatMap(entry -> old
                         .notes(
                                 entry.key().replace(SECOND_ENTRY, ""),
