@@ -59,7 +59,7 @@ record ParameterTable(String title, String module, String subpackages) {
                 .orElseThrow(() -> new IllegalStateException(type.getSimpleName() + " has no Javadoc"))[1];
         return comment.replaceAll("\\s+\\*?\\s*", " ")
                 .replaceAll("\\{@(?:code|link) ([^}]+)}", "`$1`")
-                .split("[.:;] ", 2)[0]
+                .split("[.:;] |, (?=so |because |since |to |which |for |with |as |from |starting )", 2)[0]
                 .strip();
     }
 
