@@ -40,7 +40,9 @@ final class SqlFailures {
         return switch (failure.getCause()) {
             case null -> String.valueOf(failure.getMessage());
             case UnknownHostException unknown -> "its name does not resolve: " + unknown.getMessage();
-            case Throwable cause -> failure.getMessage() + " (" + cause + ")";
+            case Throwable cause
+            when cause.getMessage() != null -> failure.getMessage() + " (" + cause.getMessage() + ")";
+            case Throwable _ -> String.valueOf(failure.getMessage());
         };
     }
 
