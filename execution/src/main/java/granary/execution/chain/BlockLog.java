@@ -48,6 +48,9 @@ final class BlockLog implements ServedChain {
     private boolean changed = true;
     private int syncs;
 
+    /** In a log that is not intact, no block above this height was confirmed before the start. */
+    private long coveredHeight = Long.MAX_VALUE;
+
     /** Counts the times that blocks were taken out of the log. */
     private int restarts;
 
@@ -195,9 +198,20 @@ final class BlockLog implements ServedChain {
         confirmedHeight = Math.max(confirmedHeight, height);
     }
 
-    void markIntact() {
-        standing = Standing.INTACT;
-        changed = true;
+    /** The top has passed all that this node can have forgotten. The log is intact once it has the older blocks too. */
+    void markCovered() {
+        coveredHeight = Math.min(coveredHeight, top.height());
+        if (gap.isClosed()) {
+            standing = Standing.INTACT;
+            changed = true;
+        }
+    }
+
+    /** Returns the synced tip, unless a block that this node has helped to save may lie above it. */
+    Optional<BlockHeader> presentTip() {
+        return synced().filter(state ->
+                        state.standing() == Standing.INTACT || state.tip().height() >= coveredHeight)
+                .map(LogState::tip);
     }
 
     /** Drops the blocks above the tip, which nobody has been promised. */

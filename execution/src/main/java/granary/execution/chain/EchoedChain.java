@@ -349,8 +349,8 @@ public final class EchoedChain {
         if (startHeight == NEVER && follower.hasReachedTip() && follower.hasCoveredStart()) {
             startHeight = log.top().height();
         }
-        if (startHeight != NEVER && echoedHeight >= startHeight && log.gap().isClosed()) {
-            log.markIntact();
+        if (startHeight != NEVER && echoedHeight >= startHeight) {
+            log.markCovered();
         }
     }
 }

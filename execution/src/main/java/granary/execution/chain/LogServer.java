@@ -54,7 +54,7 @@ public final class LogServer {
             case BlocksRequest request -> blocks.onBlocksRequest(asker, request);
             case AncestorsRequest request -> blocks.onAncestorsRequest(asker, request);
             case HeadersRequest request -> blocks.onHeadersRequest(asker, request);
-            case TipRequest(long nonce) -> log.synced().ifPresent(state -> sendTip(asker, nonce, state.tip()));
+            case TipRequest(long nonce) -> log.presentTip().ifPresent(tip -> sendTip(asker, nonce, tip));
             case ChainMessage.Blocks _, ChainMessage.Ancestors _, ChainMessage.Headers _, Tip _ -> {
                 return false;
             }

@@ -24,9 +24,17 @@ import granary.testbed.sim.SimWorld;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The block log through lost disks, old copies and the first upgrade, and what it serves. */
 class BlockLogTest {
+    private enum Loss {
+        WIPE,
+        RESTORE,
+        UPGRADE
+    }
+
     private final ExecutionLayer layer = ExecutionLayer.withThirteenExecutors();
     private final SimWorld world = layer.world;
     private final QueryClient client = layer.inquirer(0);
@@ -92,6 +100,35 @@ class BlockLogTest {
         assertThat(lastFinalOf(node).complete()).isFalse();
         withheld.lift();
         layer.awaitReady();
+    }
+
+    /** Readers take their floor from these tips (B840). */
+    @ParameterizedTest
+    @EnumSource
+    void aLogThatMayLackASavedBlockNamesNoTipBelowIt(Loss loss) {
+        world.runFor(3000);
+        SimDisk.Copy old = node.disk().copy();
+        world.runFor(20_000);
+        long saved = layer.order(layer.transfer(1, 2, 500)).height();
+        layer.awaitReady();
+        SimNetwork.Rule withheld = world.links()
+                .drop(envelope -> envelope.to().equals(node)
+                        && !envelope.from().equals(client.puppet.process())
+                        && !(loss == Loss.UPGRADE && envelope.carries(Ancestors.class)));
+
+        node.crash();
+        node.replaceDisk(loss == Loss.WIPE ? SimDisk.Copy.EMPTY : old);
+        if (loss == Loss.UPGRADE) {
+            removeLogAndMark(node);
+        }
+        node.start();
+        world.runFor(5000);
+        assertThat(tipsOf(node)).isEmpty();
+
+        withheld.lift();
+        world.links().drop(envelope -> envelope.carries(Ancestors.class));
+        world.runFor(3000);
+        assertThat(tipsOf(node)).singleElement().matches(tip -> tip.header().height() >= saved);
     }
 
     @Test
@@ -203,10 +240,17 @@ class BlockLogTest {
         assertThat(client.balanceFrom(node, 1, node.height())).isEqualTo(layer.balance(1));
     }
 
-    private static void removeLogAndMark(SimNode stopped) {
+    static void removeLogAndMark(SimNode stopped) {
         stopped.disk()
                 .tamper(new Writes().deleteRange(LogTable.STAMPS.key(), LogTable.FINALIZATIONS.key(Long.MAX_VALUE)));
         stopped.voteMark().replace(null);
+    }
+
+    private List<ChainMessage.Tip> tipsOf(SimNode executor) {
+        client.puppet.forgetReceived();
+        client.puppet.send(executor.id(), new ChainMessage.TipRequest(1));
+        world.runFor(50);
+        return client.puppet.received(ChainMessage.Tip.class);
     }
 
     private LastFinal lastFinalOf(SimNode executor) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -100,6 +101,30 @@ class ForkTest {
                 .hasAtLeastOneElementOfType(Evidence.ConflictingVotes.class);
     }
 
+    /** The ledger goes back to its checkpoint in the same process, with the uses of the dropped block in its window. */
+    @Test
+    void aKeyThatOnlyTheLosingBranchUsedIsFreeAndOneFromBeforeTheForkIsTaken() {
+        var payers = new Payers(layer);
+        long sinceMillis = layer.chain.tip().timeMillis();
+        layer.order(payers.note(Payers.BUSY, sinceMillis, 1));
+        var branch = new RivalBranch(layer);
+        SimNetwork.Rule apart = world.links()
+                .drop(envelope -> envelope.from().equals(loser) && envelope.to().isIn(Layer.EXECUTION));
+        branch.add(payers.note(Payers.BUSY, sinceMillis, 2)).showTo(List.of(loser));
+        world.runFor(500);
+
+        layer.order(payers.note(Payers.BUSY, sinceMillis, 1), payers.note(Payers.BUSY, sinceMillis, 2));
+        world.runFor(1000);
+        apart.lift();
+        layer.setOrdering(true);
+        layer.awaitReady();
+
+        assertThat(loser.monitor().metric("unfinished_blocks_dropped")).isEqualTo(1);
+        assertThat(new KeyLogClient(world, 1).all(loser, Payers.BUSY))
+                .hasSize(2)
+                .isEqualTo(payers.logged(Payers.BUSY));
+    }
+
     @Test
     void aSealIsEnoughToLeaveTheLosingBranch() {
         SimNetwork.Rule apart = mislead(List.of(loser), spendAgain);
@@ -178,14 +203,21 @@ class ForkTest {
                 .isEqualTo(rival.tip().height());
     }
 
-    /** This takes more than four faulty executors. Two runs of one network stand for the two chains. */
+    /**
+     * This takes more than four faulty executors, or a disk of a release without logs from before a recovery. Two runs of one
+     * network stand for the two chains.
+     */
     @ParameterizedTest
-    @ValueSource(ints = {2000, 60_000})
-    void anExecutorThatHasFinishedAnotherChainHalts(int laterMillis) {
+    @CsvSource({"2000, true", "60000, true", "2000, false", "60000, false"})
+    void anExecutorThatHasFinishedAnotherChainHalts(int laterMillis, boolean hasLog) {
         var other = ExecutionLayer.withThirteenExecutors();
         other.order(other.transfer(1, 2, 500));
         other.world.runFor(5000);
         other.executor(0).disk().writeBack();
+        other.executor(0).crash();
+        if (!hasLog) {
+            BlockLogTest.removeLogAndMark(other.executor(0));
+        }
         layer.setOrdering(true);
         world.runFor(laterMillis);
         loser.markFaulty();
@@ -199,6 +231,9 @@ class ForkTest {
         assertThat(loser.status().state()).isEqualTo(NodeStatus.State.HALTED);
         assertThat(loser.status().detail()).contains("empty its data folder");
         assertThat(winner.isReady()).isTrue();
+        loser.restart();
+        world.runFor(5000);
+        assertThat(loser.status().state()).isEqualTo(NodeStatus.State.HALTED);
     }
 
     /** These executors alone log a rival block, and hear of no other until the rule is lifted. */
