@@ -88,7 +88,7 @@ final class ChainTipQuery {
 
     /** Takes note of a header that is known to be final. */
     void raiseTo(BlockHeader finalized) {
-        if (finalized.height() > tip.height()) {
+        if (isLater(finalized)) {
             tip = finalized;
         }
     }
@@ -99,7 +99,7 @@ final class ChainTipQuery {
         }
         awaited.clear(orderer.index());
         VoteCertificate finalization = answer.finalization();
-        if (finalization == null || answer.header().height() <= tip.height()) {
+        if (finalization == null || !isLater(answer.header())) {
             checkLatest(orderer, answer);
             return;
         }
@@ -145,6 +145,11 @@ final class ChainTipQuery {
             heightAtStart = Math.min(heightAtStart, tip.height());
             viewAtStart = Math.min(viewAtStart, Math.max(highestView, tip.view()));
         }
+    }
+
+    /** Along one chain, time and height rise together. But a branch that a recovery gave up may be the higher for long. */
+    private boolean isLater(BlockHeader block) {
+        return block.timeMillis() > tip.timeMillis();
     }
 
     private boolean hasQuorum() {

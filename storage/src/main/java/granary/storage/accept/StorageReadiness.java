@@ -48,8 +48,8 @@ public final class StorageReadiness {
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
-    /** The height that it had reached when it last began to follow the chain again. */
-    private long rewoundHeight;
+    /** The ledger time that it had reached when it last began to follow the chain again, perhaps on a higher branch. */
+    private long rewoundMillis;
     /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
     private long historyEnd;
 
@@ -100,7 +100,7 @@ public final class StorageReadiness {
 
     /** The piece store is about to go back to the start of the chain. */
     public void onRewind() {
-        rewoundHeight = Math.max(rewoundHeight, pieceStore.followed().height());
+        rewoundMillis = Math.max(rewoundMillis, pieceStore.followed().timeMillis());
     }
 
     /** This node may have forgotten what it signed, just as at a start. The follower has renewed its start. */
@@ -110,7 +110,7 @@ public final class StorageReadiness {
     }
 
     public void review(ChainFollower follower) {
-        reachedTip = follower.hasReachedTip() && follower.head().height() >= rewoundHeight;
+        reachedTip = follower.hasReachedTip() && follower.head().timeMillis() >= rewoundMillis;
         oldPromises.review(follower, pieceStore);
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() > pieceStore.horizonMillis();
