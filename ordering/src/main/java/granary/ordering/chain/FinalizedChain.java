@@ -201,11 +201,19 @@ public final class FinalizedChain implements ServedChain {
         store(blocks, writes, () -> writtenHeight = Math.max(writtenHeight, height));
     }
 
-    /** Whether the segment holds the top block of the highest gap. */
-    public boolean canFillWith(ChainSegment segment) {
+    /** Whether the segment has a block at the height of the highest gap's top, and so is worth a check. */
+    public boolean reachesGap(ChainSegment segment) {
         return highestGap()
                 .filter(gap -> segment.blocks().getFirst().height() <= gap.throughHeight()
                         && segment.last().height() >= gap.throughHeight())
+                .isPresent();
+    }
+
+    /** Whether the segment holds the top block of the highest gap. After a fork, a final block of that height may not be it. */
+    public boolean canFillWith(ChainSegment segment) {
+        return highestGap()
+                .filter(gap ->
+                        segment.blocks().stream().anyMatch(block -> gap.above().follows(block.header())))
                 .isPresent();
     }
 
@@ -235,7 +243,7 @@ public final class FinalizedChain implements ServedChain {
      */
     void fillFrom(PendingBlocks atHand, Runnable resume) {
         for (Gap gap : List.copyOf(gaps.descendingMap().values())) {
-            if (awaitsLargeFill) {
+            if (awaitsLargeFill || !gap.equals(gaps.get(gap.fromHeight()))) {
                 return;
             }
             List<Block> blocks =
@@ -281,8 +289,23 @@ public final class FinalizedChain implements ServedChain {
         } else {
             gaps.remove(gap.fromHeight());
             writes.delete(OrderingTable.GAPS.key(gap.fromHeight()));
+            dropRivalBelow(topBlocks.getFirst().header(), writes);
         }
         store(topBlocks, writes, written);
+    }
+
+    /** The blocks below a gap may be of a branch that lost a fork. The gap then moves down, until the two chains meet. */
+    private void dropRivalBelow(BlockHeader lowest, Writes writes) {
+        Block below = block(lowest.height() - 1);
+        if (below == null || lowest.follows(below.header())) {
+            return;
+        }
+        long height = below.height();
+        unwritten.remove(height);
+        writes.delete(OrderingTable.FINAL_BLOCKS.key(height)).delete(OrderingTable.FINALIZATIONS.key(height));
+        Map.Entry<Long, Gap> lower = gaps.lowerEntry(height);
+        boolean adjoins = lower != null && lower.getValue().above().height() == height;
+        open(new Gap(adjoins ? lower.getKey() : height, lowest), writes);
     }
 
     private void open(Gap gap, Writes writes) {

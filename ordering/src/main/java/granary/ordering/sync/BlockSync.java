@@ -98,7 +98,7 @@ public final class BlockSync {
     public void onHistory(NodeId sender, ChainSegment segment) {
         if (checking.get(sender.index())
                 || !backfill.acceptsHistoryFrom(sender)
-                || !(raisesHead(segment) || chain.canFillWith(segment))) {
+                || !(raisesHead(segment) || chain.reachesGap(segment))) {
             return;
         }
         checking.set(sender.index());

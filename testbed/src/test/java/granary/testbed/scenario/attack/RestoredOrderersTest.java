@@ -109,6 +109,18 @@ class RestoredOrderersTest {
         assertGoesOnWith(height);
     }
 
+    @Test
+    void itIsRefusedIfAllWereResumedFromMemoryAndThenLostTheirMarksAsTheManualSays() {
+        saveAndResume(ledger.execution());
+        for (SimNode executor : ledger.execution()) {
+            executor.crash();
+            executor.voteMark().replace(null);
+            executor.start();
+        }
+
+        assertRefused("may have forgotten a block");
+    }
+
     /** The snapshot and the executor that was away agree on an old block, and they are not enough. */
     @Test
     void itIsRefusedUntilAnExecutorThatRemembersTheBlockAnswers() {
