@@ -121,7 +121,10 @@ class OrderingFailuresIT {
         orderers.forEach(orderer -> granary.offline(
                         "node report --config %s --out ~/%d.json", network.configFile(orderer), orderer.index())
                 .done());
-        granary.offline("node survey --out ~/survey.json %s", reports).done();
+        JsonNode survey =
+                granary.offline("node survey --out ~/survey.json %s", reports).done();
+        assertThat(survey.get("keep_stopped").valueStream().map(JsonNode::asString))
+                .containsExactly("execution:0");
         orderers.forEach(orderer -> granary.offline(
                         "node recover --config %s --survey ~/survey.json %s", network.configFile(orderer), reports)
                 .done());

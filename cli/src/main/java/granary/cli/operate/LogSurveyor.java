@@ -21,17 +21,19 @@ record LogSurveyor(OperatorClient operator, Verifier verifier) {
     /** Executors that have just started, or lack blocks that others have, need a few rounds. */
     private static final int ROUNDS = 15;
 
-    /** If no round finds a base, the last one is returned, to show why. */
+    /** It waits for logs that are taking later blocks from a peer. If no round finds a base, the last one shows why. */
     FinalitySurvey survey() throws InterruptedException {
         Committee executors = verifier.genesis().execution();
         for (int round = 1; ; round++) {
             SortedMap<NodeId, LastFinal> answers = ask(executors);
             Optional<LastFinal> agreed = FinalitySurvey.agreedIn(executors, answers);
             Optional<ChainSegment> base = agreed.filter(end -> end.height() > 0).flatMap(end -> fetch(end, answers));
+            var survey = new FinalitySurvey(answers, base.orElse(null));
+            boolean found =
+                    base.isPresent() || agreed.filter(end -> end.height() == 0).isPresent();
             if (round == ROUNDS
-                    || base.isPresent()
-                    || agreed.filter(end -> end.height() == 0).isPresent()) {
-                return new FinalitySurvey(answers, base.orElse(null));
+                    || (found && survey.mayBeAhead(executors).stream().noneMatch(answers::containsKey))) {
+                return survey;
             }
             Thread.sleep(BETWEEN_ROUNDS);
         }

@@ -111,10 +111,17 @@ final class NodeRecoveryCommands {
                 ChainSegment base = survey.base();
                 long height = base == null ? 0 : base.last().height();
                 FinalitySurveyFile.write(genesis, reports, survey, Instant.now(), out);
+                List<String> ahead = survey.mayBeAhead(genesis.execution()).stream()
+                        .map(NodeId::toString)
+                        .toList();
+                String caution = ahead.isEmpty()
+                        ? ""
+                        : " Keep %s stopped until ordering goes on, since a later block there could halt the ledger."
+                                .formatted(String.join(", ", ahead));
                 common.print(
-                        new TreeMap<>(Map.of("view", plan.view(), "height", height)),
-                        "Ordering can go on from block %d, after view %d. Send %s to every orderer's operator."
-                                .formatted(height, plan.view(), out));
+                        new TreeMap<>(Map.of("view", plan.view(), "height", height, "keep_stopped", ahead)),
+                        "Ordering can go on from block %d, after view %d. Send %s to every orderer's operator.%s"
+                                .formatted(height, plan.view(), out, caution));
                 return ExitCode.DONE;
             }
         }

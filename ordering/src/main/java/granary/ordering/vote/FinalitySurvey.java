@@ -48,6 +48,17 @@ public record FinalitySurvey(
                         && verifier.ordering().segment(segment).holds());
     }
 
+    /**
+     * Returns the executors that may hold a final block above the base. If their peers took it before ordering has gone on,
+     * the ledger would halt.
+     */
+    public List<NodeId> mayBeAhead(Committee executors) {
+        long height = base == null ? 0 : base.last().height();
+        return executors.nodes().stream()
+                .filter(node -> !answers.containsKey(node) || answers.get(node).height() > height)
+                .toList();
+    }
+
     /** Returns why the survey does not show a base, if it does not. */
     Optional<String> flaw(Verifier verifier) {
         Committee executors = verifier.genesis().execution();
