@@ -37,6 +37,13 @@ class PresentHeightTest {
                 .contains(90L);
     }
 
+    /** A recovery gave up that block, or forking orderers made it (B844). */
+    @Test
+    void norCanItWithATrueFinalizationOfAnotherBranch() {
+        assertThat(present(executor -> executor < 4 ? tip(1_000_000, 21) : tip(90, 21)))
+                .contains(90L);
+    }
+
     @Test
     void anAnswerToAnotherQuestionDoesNotCount() {
         assertThat(present(_ -> nonce -> tip(40, 21).apply(nonce - 1))).isEmpty();

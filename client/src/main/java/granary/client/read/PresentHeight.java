@@ -17,21 +17,28 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * Raises the floor above all that anybody has seen saved, with no memory and no clock. A saved block is in the logs of
- * n − f executors, so an honest one of those is among any n − f that name their last block. A liar can only understate
- * its own, since a block counts only with its finalization.
+ * n − f executors, so an honest one of those is among any n − f that name their last block. A block counts only with
+ * its finalization, but it may be of a branch that was given up. So a floor that few come near waits briefly for further
+ * answers, and the lowest n − f are taken.
  *
  * <p>One round of questions is open at a time. A caller that comes during a round waits for the next.
  */
 public final class PresentHeight {
     /** The first wait before an executor is asked again for its last block. */
     private static final long REPEAT_MILLIS = 500;
+
+    /** Honest logs that follow the chain differ by less. */
+    private static final long NEAR_BLOCKS = 4;
+
+    private static final long FURTHER_ANSWERS_MILLIS = 500;
 
     private static final class Caller {
         private final Consumer<Optional<Long>> answer;
@@ -50,14 +57,17 @@ public final class PresentHeight {
     private final Floor floor;
     private final List<Caller> inRound = new ArrayList<>();
     private final List<Caller> waiting = new ArrayList<>();
-    private final BitSet counted = new BitSet();
+
+    /** The height that each executor has named in this round. */
+    private final Map<NodeId, Long> named = new TreeMap<>();
 
     /** By executor, the requests that it has not answered. A late answer to one of those is not held against it. */
     private final long[] owed;
 
     private long round;
-    private long highest;
+    private long provenHeight;
     private Clock.Timer repeat = Clock.Timer.NONE;
+    private Clock.Timer furtherAnswers = Clock.Timer.NONE;
 
     public PresentHeight(Verifier verifier, Host host, ResponseVerifier checks, PeerHealth peerHealth, Floor floor) {
         this.verifier = verifier;
@@ -90,8 +100,8 @@ public final class PresentHeight {
         owed[executor.index()]--;
         VoteCertificate finalization = tip.finalization();
         BlockHeader header = tip.header();
-        if (finalization == null || header.height() <= highest) {
-            count(executor, tip.nonce());
+        if (finalization == null || header.height() <= provenHeight) {
+            count(executor, tip.nonce(), finalization == null ? 0 : header.height());
             return;
         }
         checks.run(
@@ -103,8 +113,8 @@ public final class PresentHeight {
                     if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
                         peerHealth.ban(executor, fault);
                     } else {
-                        highest = Math.max(highest, header.height());
-                        count(executor, tip.nonce());
+                        provenHeight = Math.max(provenHeight, header.height());
+                        count(executor, tip.nonce(), header.height());
                     }
                 });
     }
@@ -113,28 +123,43 @@ public final class PresentHeight {
         send(executor);
     }
 
-    private void count(NodeId executor, long nonce) {
-        if (nonce != round || inRound.isEmpty()) {
+    private void count(NodeId executor, long nonce, long height) {
+        if (nonce != round || inRound.isEmpty() || named.putIfAbsent(executor, height) != null) {
             return;
         }
-        counted.set(executor.index());
-        if (counted.cardinality() >= executors.liveQuorum()) {
-            floor.raise(highest);
-            List<Caller> served = List.copyOf(inRound);
-            inRound.clear();
-            beginIfIdle();
-            for (Caller caller : served) {
-                caller.deadline.cancel();
-                caller.answer.accept(Optional.of(floor.height()));
-            }
+        int needed = executors.liveQuorum();
+        if (named.size() < needed) {
+            return;
+        }
+        if (named.size() == executors.size() || lowest(needed) - lowest(needed - executors.faults()) <= NEAR_BLOCKS) {
+            endRound();
+        } else if (named.size() == needed) {
+            furtherAnswers = host.clock().after(FURTHER_ANSWERS_MILLIS, this::endRound);
+        }
+    }
+
+    /** Returns the highest of so many of the lowest heights. */
+    private long lowest(int answers) {
+        return named.values().stream().sorted().toList().get(answers - 1);
+    }
+
+    private void endRound() {
+        floor.raise(lowest(executors.liveQuorum()));
+        List<Caller> served = List.copyOf(inRound);
+        inRound.clear();
+        beginIfIdle();
+        for (Caller caller : served) {
+            caller.deadline.cancel();
+            caller.answer.accept(Optional.of(floor.height()));
         }
     }
 
     private void beginIfIdle() {
         if (inRound.isEmpty()) {
             repeat.cancel();
+            furtherAnswers.cancel();
             round++;
-            counted.clear();
+            named.clear();
             inRound.addAll(waiting);
             waiting.clear();
             ask(0);
@@ -149,9 +174,7 @@ public final class PresentHeight {
     }
 
     private void send(NodeId executor) {
-        if (!inRound.isEmpty()
-                && !counted.get(executor.index())
-                && host.network().isConnected(executor)) {
+        if (!inRound.isEmpty() && !named.containsKey(executor) && host.network().isConnected(executor)) {
             owed[executor.index()]++;
             host.network().send(executor, new TipRequest(round));
         }
