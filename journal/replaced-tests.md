@@ -1029,7 +1029,7 @@ A second reader found both **as strict**: the other three rows demand what they 
 
 ## The echo and recovery from the logs
 
-These await a second reader.
+The second reader's verdicts follow the table.
 
 | Was | Now |
 |---|---|
@@ -1044,6 +1044,20 @@ These await a second reader.
 | `HistoryCheckerTest.savedWithOneNodeTooFew` and the campaign's `no-quorum-execution`, with nine executors away | Five away |
 | The first form of `OrderingFailuresIT.rivalTransfers…`, which paused each pair of executors. Once a pair never logged its branch, probably because a block of the other waited in its socket | Each pair is killed, all four seats lie, and a branch also takes its member's disperser's batches. The assertions are the same |
 | `OneChain`'s rule that a recovery gives up no block that was served | It gives up none that was attested, and orderers are held to their earlier votes |
+
+A second reader, who wrote none of these, compared them with 9fc37213's.
+
+| Row | Verdict |
+|---|---|
+| B75 | As strict, for the promise that replaced it. The old test forbade the fork, which no rule can. The new one demands that both sides finalize, and that neither transfer is saved |
+| B181 | As strict for the new claim, which is judged at the first event that passes the block. A bare `ready` is no longer judged, on purpose |
+| B421 | As strict at the new threshold: one resumed and one absent executor are refused. The old control had no successor, so `itIsRefusedIfAllWereResumedFromMemoryAndThenLostTheirMarks…` was added |
+| B40 | Stricter, with real executors and load. It gave up one second of blocks at most, which hid [B841](bugs/B841-holders-waited-on-a-given-up-branch.md). `GivenUpBranchTest` was added |
+| Refusals that became recoveries | Stricter. The longer wait covers the 2 s before orderers ask executors. The bridge case no longer shows that the executors took those blocks, since they attest none |
+| Vouching, and the two cases of the old survey | Rightly deleted: each tested only what is gone |
+| `NamedBlockStandsTest`, `OrderingTakenOverTest` | As strict. The second now also demands that both sides finalize |
+| `savedWithOneNodeTooFew`, `no-quorum-execution` | Stricter |
+| `OneChain` | Weaker by design. Where forks are allowed it checks only what is attested, and the checker of votes stands in for the rest. In `RestoreFromBackupsTest`, which has no executors, the base is the follower's head by construction |
 
 ## `pay` and `account import` without journals
 
@@ -1114,7 +1128,7 @@ Two drafts of `BankFileReplicasIT` were wrong. One sent more files at once than 
 
 ## Tests that five live executors, or a given-up attestation, made possible
 
-With [the echo](echo.md), saving needs nine executors, and only confirmed blocks are finished. No seed, load or deadline changed. None of these has had its second reader yet.
+With [the echo](echo.md), saving needs nine executors, and only confirmed blocks are finished. No seed, load or deadline changed.
 
 | Was | Is |
 |---|---|
@@ -1133,3 +1147,12 @@ With [the echo](echo.md), saving needs nine executors, and only confirmed blocks
 
 `MemberCommandsIT.commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown` killed two of four executors, which now stops saving. One is killed, and the command is given a dead address for the other,
 so it still reaches neither. It awaits a second reader.
+The same second reader compared these.
+
+| Row | Verdict |
+|---|---|
+| B676 and B680 | As strict: the index, the roots and the evidence are judged with and without a snapshot, and a halt no longer passes. Two attestations of one height still convict, and rightly, since an honest executor now signs only one |
+| `anExecutorThatHasFinishedAnotherChainHalts` | It lacked the old demand that the halt outlasts a restart, and a disk of 0.2.0, which can truly hold given-up blocks. Both were added, and pass. Such a node still shows what it attested |
+| `ReplayTurnsTest`, `TwoSnapshotsTest` | As strict. A refusal stands for a link that is down, and `RefusingPeersTest` has the silent peer. Withholding pieces only forces the snapshots that the test is about |
+| `IndexerRecoveryTest` | As strict in effect: the empty blocks that a replay may now pass hold no entry |
+| `AttestationTest`, `IndexRepairTest`, `ExecutionTakenOverTest`, `SilentSourcesTest`, `CatchUpTest` | As strict, with the same assertions |
