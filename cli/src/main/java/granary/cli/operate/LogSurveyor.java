@@ -8,6 +8,7 @@ import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.verify.Verifier;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +32,7 @@ record LogSurveyor(OperatorClient operator, Verifier verifier) {
             var survey = new FinalitySurvey(answers, base.orElse(null));
             boolean found =
                     base.isPresent() || agreed.filter(end -> end.height() == 0).isPresent();
-            if (round == ROUNDS
-                    || (found && survey.mayBeAhead(executors).stream().noneMatch(answers::containsKey))) {
+            if (round == ROUNDS || (found && Collections.disjoint(survey.mayBeAhead(executors), answers.keySet()))) {
                 return survey;
             }
             Thread.sleep(BETWEEN_ROUNDS);
