@@ -20,6 +20,7 @@ All five bugs lie around the echo, and four need a branch that was given up. The
 | Attempt | Where | Result |
 |---|---|---|
 | Chaos seeds 100,000 to 101,499, before the fixes | Simulator | No violation |
+| Seeds 101,500 to 102,499, after them | Simulator | One report, which was [a fault of the checker](bugs/B845-a-header-taken-for-a-piece.md) |
 | A key that only the losing branch used, and one from before the fork, after the ledger drops its unfinished block | `ForkTest` | The same roots and key log as the others |
 | A disk of another chain, with and without a log, and a restart after the halt | `ForkTest` | It halts each time, and answers no read |
 | Under 300 keyed transfers a second: all executors wiped, two killed just after, one restored beside one without a mark, and one paused while another restarts | Real | All 59,785 were saved, and saving resumed unaided. The checker reported two units that the tester had moved by hand between accounts 1 and 2, and nothing else |

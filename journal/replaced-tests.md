@@ -1156,3 +1156,7 @@ The same second reader compared these.
 | `ReplayTurnsTest`, `TwoSnapshotsTest` | As strict. A refusal stands for a link that is down, and `RefusingPeersTest` has the silent peer. Withholding pieces only forces the snapshots that the test is about |
 | `IndexerRecoveryTest` | As strict in effect: the empty blocks that a replay may now pass hold no entry |
 | `AttestationTest`, `IndexRepairTest`, `ExecutionTakenOverTest`, `SilentSourcesTest`, `CatchUpTest` | As strict, with the same assertions |
+
+## The checker of pieces
+
+`KeptPieces` now finds a piece on a disk by its whole encoding, and not by its data alone ([B845](bugs/B845-a-header-taken-for-a-piece.md)). No second reader has checked this yet.

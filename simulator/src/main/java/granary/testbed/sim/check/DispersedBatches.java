@@ -71,9 +71,10 @@ final class DispersedBatches implements Observer {
                 .orElse(null);
     }
 
+    /** Each is encoded with its path, since the data alone may be so short that other records hold it too. */
     List<byte[]> sentPieces(Hash batch) {
         return dispersal(batch).pieces().values().stream()
-                .map(piece -> piece.value().data().array())
+                .map(piece -> piece.value().encode())
                 .toList();
     }
 

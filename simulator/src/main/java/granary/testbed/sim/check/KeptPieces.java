@@ -117,9 +117,7 @@ final class KeptPieces implements Observer {
 
     private byte @Nullable [] find(SimNode node, Hash batch) {
         Piece piece = batches.pieceFor(node.id(), batch);
-        return piece == null
-                ? null
-                : disks.findSynced(node, batch.encode(), piece.data().array());
+        return piece == null ? null : disks.findSynced(node, batch.encode(), piece.encode());
     }
 
     private void checkPromise(SimNode node, Hash batch) {
