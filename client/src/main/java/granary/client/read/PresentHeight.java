@@ -38,6 +38,7 @@ public final class PresentHeight {
     /** Honest logs that follow the chain differ by less. */
     private static final long NEAR_BLOCKS = 4;
 
+    /** How long a floor that few come near waits for further answers. */
     private static final long FURTHER_ANSWERS_MILLIS = 500;
 
     private static final class Caller {
