@@ -1160,3 +1160,15 @@ The same second reader compared these.
 ## The checker of pieces
 
 `KeptPieces` now finds a piece on a disk by its whole encoding, and not by its data alone ([B845](bugs/B845-a-header-taken-for-a-piece.md)). No second reader has checked this yet.
+
+## nemesis on payment keys
+
+These await a second reader.
+
+| Before | Now |
+|---|---|
+| *signed-once* demanded one id in all answers to a key | A key may have several attempts. All its final answers must have one id and outcome, now also for a row of `pay`, and a request with its own id may never show another. A watched attempt that lost must be `key-taken`, `conflict`, `expired` in due time, or still unknown |
+| `AB03` was a lawful status of a new bank file | It is not |
+| A restored journal could put callers off for 307 s, and a damaged or missing one could refuse to start | The gateway must start after every harm, and every request must end within the usual bound. One caller tells each of those stories, where three or four did to fill the waits. `replicas/` adds more |
+| *unordered-pieces-go* allowed no piece beyond the audit's batches | The same, unless all orderers were wiped. Then it allows as many more as a holder took between the last demand for progress and the wipe |
+| `scripts/examine-gateway` | It is deleted. `nemesis` has each of its checks: *one-outcome*, *goes-on*, *paid-once*, *right-feed*, *status-is-true*, *right-read*, *read-your-saves* and *stream-no-gap-or-repeat* |
