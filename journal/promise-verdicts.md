@@ -12,10 +12,12 @@ The fixes of B800 to B849 came later, and these runs did not have them.
 | A: `run --seed 4301 --minutes 10 --liars --disaster wipe-ordering --disaster wipe-execution --ordeals prompt_start,bounded_wait` | 144,172 transactions. **It failed *unordered-pieces-go*** |
 | B: `run --seed 4302 --minutes 4 --cuts --clocks --sql --disaster wipe-ordering --stories none --ordeals none` | 53,160 transactions. **It failed *clean-logs*** |
 | `drill --seed 3` | The founders' drills passed. **The traitors' drill failed** |
-@ORDEALS@| `scripts/check-under-faults` | It passed |
+| C: `run --seed 4303 --minutes 0 --liars --cuts --stories none` | All 17 ordeals. **It failed *slow-messages-are-saved*** |
+| `scripts/check-under-faults` | It passed |
 
 - In A, three holders had one piece more than the 6,658 batches. A holder keeps the pieces of a block that a recovery gives up, on purpose, and P76 now says so. The check [now allows for those](replaced-tests.md#nemesis-on-payment-keys), but A's record lacks the count that this needs.
 - In B, `follow` named an exception's class while its database was down: [B782](bugs/B782-a-class-name-in-a-routine-line.md).
+- In C, a gateway paid nothing while every message took 2.6 s: [B783](bugs/B783-tokens-on-slow-links.md), which is open.
 - In the drill all four orderers lied for 8 s, and forked. One exited with "finalized a block off the chain", and the others finalized nothing in the next 240 s. The executors skipped the uncertified batch, as P12 demands.
   P84 allows a halt, and the drill demands progress, so it can fail by chance. It stopped before it read the feed, so its payments were not judged. Nobody looked for the alarm and the evidence of that fork. It was neither changed nor repeated.
 - Before these runs, the first loss of all orderers found [B780](bugs/B780-executors-frames-too-large.md), which kept the recovery from ever ending. [B781](bugs/B781-cancellations-not-logged.md) broke P62.
@@ -25,13 +27,15 @@ The fixes of B800 to B849 came later, and these runs did not have them.
 | P42, P50, P51, P66 to P68 | Held on 2,514 keys, files, ids and runs, through three gateways and three folders: 18,502 tries, and 367,364 comparisons of final answers. Gateways were killed 47 times and paused 20 times. Caches and folders were restored 48 times, cloned 46, deleted 28 and damaged 17 |
 | P53 | Held on 76,768 cases of cancellation, and 44,925 of deadlines |
 | P81, P82 | Held: the audits found none of 230,528 keys used twice, and 1,267 look-ups of unused ids and of runs were true |
-| P59, P83 | All 77 starts of a gateway succeeded. Five of six payers paid 5.0 to 9.1 s after their start. **One gateway took 17.9 s, which was not judged,** since 1% of the machine was idle |
+| P59, P83 | All 77 starts of a gateway succeeded. Five of six payers paid 5.0 to 9.1 s after their start. **One gateway took 17.9 s, which was not judged,** since 1% of the machine was idle. In C, with a third idle and few keys to read, all six took 2.7 to 3.5 s |
 | P85, P86 | Held through two losses of all orderers and one of all executors, on 46,776 cases. A new payment was saved 13 and 16 s after the recovered orderers started, and 25 s after the executors did |
 | P19 | Held with a third of each layer silent: the slowest of 65 first tries took 1.01 s |
-| P1 to P8, P10, P14 to P18, P20 to P80 | No other check objected. Some cover a promise only in part |
+| **P18** | **Broken** by B783, in C |
+| P1 to P10, P14 to P17, P20 to P80 | No other check objected, in C either. Some cover a promise only in part |
 | P11, P13, P84, P87 to P91 | **Not checked** |
 
-@DOCTOR@
+`--doctor` has 128 forgeries. On A or B it caught all 116 that fit them, among them every new one. The other 12 need the ordeals, and were not tried. One was missed on A, whose check of pieces already objected, and caught on B.
+Only 16 of the subjects were runs of `pay`, so those are the least tried.
 
 ## On `8128c273`
 
