@@ -141,6 +141,8 @@ class Office:
 
     def start(self, host="127.0.0.1"):
         """Gives `listening`, or the exit code of a gateway that refused to start."""
+        if self.story.callers.over.is_set():
+            raise Abandoned
         self.port = self.port or reserved_port()
         with open(self.log, "a") as log:
             self.child = subprocess.Popen(self.story.network.command("gateway", "run", "--listen", f"{host}:{self.port}", folder=self.folder),
