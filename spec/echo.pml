@@ -79,7 +79,9 @@ bool deleted;
 #define mayAppend(b) (b != ROOT && parentOf(b) == tip[e])
 #endif
 
-#if defined(BREAK_RESTART_CONFIRMED)
+#if defined(BREAK_ECHO)
+#define mayRestartAt(b) false   /* only an echo could lead a node to another branch */
+#elif defined(BREAK_RESTART_CONFIRMED)
 #define mayRestartAt(b) (heightOf(b) > heightOf(tip[e]) && b != LATE)
 #elif defined(BREAK_RESTART_OFF_LOG)
 #define mayRestartAt(b) isConfirmed(b)

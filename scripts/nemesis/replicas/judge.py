@@ -24,7 +24,9 @@ def judge_replicas(events: dict[str, list[Json]], check: Callable[..., None]) ->
         judging.feeds(has_ended=bool(events["replicas-ended"]))
     for audit in events["audit"]:
         printed = audit["printed"]
-        check("no-key-used-twice", printed.get("keys_used_twice") == 0 and printed["payment_keys"] > 0 and audit["code"] == 0, audit)
+        # The audit also exits with 1 if an executor signed a false root, and audit-agrees judges who may have.
+        code = int(any(executor["different"] for executor in printed.get("executors", [])))
+        check("no-key-used-twice", printed.get("keys_used_twice") == 0 and printed["payment_keys"] > 0 and audit["code"] == code, audit)
 
 
 class ReplicaJudge:
