@@ -1172,3 +1172,10 @@ These await a second reader.
 | A restored journal could put callers off for 307 s, and a damaged or missing one could refuse to start | The gateway must start after every harm, and every request must end within the usual bound. One caller tells each of those stories, where three or four did to fill the waits. `replicas/` adds more |
 | *unordered-pieces-go* allowed no piece beyond the audit's batches | The same, unless all orderers were wiped. Then it allows as many more as a holder took between the last demand for progress and the wipe |
 | `scripts/examine-gateway` | It is deleted. `nemesis` has each of its checks: *one-outcome*, *goes-on*, *paid-once*, *right-feed*, *status-is-true*, *right-read*, *read-your-saves* and *stream-no-gap-or-repeat* |
+
+## Two checks that were wrong in the first whole run
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| `no-key-used-twice` in nemesis demanded that the audit exit with 0 | The audit exits with 1 if any executor signed a false root, as the scripted liar had at 73 heights | It demands 1 exactly if an executor differs. `audit-agrees` demands that only liars do |
+| The variant `no-echo` in `spec/` broke another promise first | It let a log restart at any block, which only an echo can cause | No log restarts in it, and it breaks `oneBranch` |

@@ -15,7 +15,8 @@ A block needs several messages to be ordered, echoed, attested and read, so on s
 ## Fix
 
 None yet. A longer `MAX_AGE` makes `token revoke` wait as much longer. The alternative is to measure the age from when the gateway last asked the executors for their tips, by its own steady clock,
-and to serve once it has read through that height.
+and to serve once it has read through that height. By estimate that takes four to six delays, and a request is checked twice, so at 2.6 s it would not fit in the default `wait`.
+The likelier fix is a `MAX_AGE` of 30 s, which is the age at which reads fail anyway, with a `PATIENCE` of one poll. It changes the limit in `RevocationTest`.
 
 ## Tests
 
