@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -38,12 +39,13 @@ final class FakeKeyLedger implements KeyLedger {
     private long height = 1;
     private long timeMillis = 1_800_000_000_000L;
     private long floor;
-    private long usesServed;
+    private final List<Long> askedFrom = new CopyOnWriteArrayList<>();
     private boolean holding;
 
     @Override
     public CompletableFuture<KeyLogReading> keyLog(
             int member, KeyLog kind, long from, Duration wait, Duration timeout) {
+        askedFrom.add(from);
         return CompletableFuture.supplyAsync(
                 () -> page((int) from), CompletableFuture.delayedExecutor(wait.toMillis() / 50, TimeUnit.MILLISECONDS));
     }
@@ -100,8 +102,8 @@ final class FakeKeyLedger implements KeyLedger {
         return log.stream().filter(use -> use.keys().contains(key)).toList();
     }
 
-    synchronized long usesServed() {
-        return usesServed;
+    List<Long> askedFrom() {
+        return askedFrom;
     }
 
     /** Adds uses of these keys, as another process would have made them. */
@@ -125,7 +127,6 @@ final class FakeKeyLedger implements KeyLedger {
 
     private synchronized KeyLogReading page(int from) {
         int end = Math.min(log.size(), (from / KeyLogReading.PAGE + 1) * KeyLogReading.PAGE);
-        usesServed += end - from;
         timeMillis++;
         return new KeyLogReading(from, List.copyOf(log.subList(from, end)), log.size(), ++height, timeMillis);
     }

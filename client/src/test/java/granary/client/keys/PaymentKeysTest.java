@@ -87,7 +87,7 @@ class PaymentKeysTest {
             payer.view(patience());
         }
         ledger.fill(keys(30_000, 30_010));
-        long before = ledger.usesServed();
+        ledger.askedFrom().clear();
 
         try (var payer = open("cache")) {
             KeyView view = payer.view(patience());
@@ -95,7 +95,7 @@ class PaymentKeysTest {
             assertThat(keys(0, 30_010)).allMatch(key -> view.find(key).isPresent());
             assertThat(payer.progress()).isEqualTo(new KeyProgress(true, false, 30_010, 30_010));
         }
-        assertThat(ledger.usesServed() - before).isEqualTo(10);
+        assertThat(ledger.askedFrom()).containsOnlyOnce(30_000L).isSubsetOf(30_000L, 30_010L);
     }
 
     @Test
