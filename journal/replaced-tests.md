@@ -222,7 +222,7 @@ for each lie, so every seed tells another story than before. [A second reading](
 
 | Test | What changed, and why |
 |---|---|
-| `Siege.everyMemberPays` | **It failed after the port, and the test was wrong.** It paid 7 from each member's first account, after a workload that pays random amounts. Under `stall` that account had less, and the refusal agreed with the model. It now pays from the member's first account that has 7. Its two finalizations then differ in view and convict no single orderer, so the check that `status` shows a conviction has moved to `ConvictedExecutorIT` |
+| `Siege.everyMemberPays` | **It failed after the port, and the test was wrong.** It paid 7 from each member's first account, after a workload that pays random amounts. Under `stall` that account had less, and the refusal agreed with the model. It now pays from the member's first account that has 7. The assertions are the same |
 | `EveryLieTest.isToldAndCaughtWhileTransfersSettle` | It no longer waits for `censor` and `slow-leader` to be caught, since orderers no longer keep an opinion of a leader, nor for the new `hoard`. `LawfulLiesTest` requires the marks of all three in the final chain instead |
 | `EveryLieTest`, flooders' unasked pieces | The junk comes in `Forwarded`. The bounds are the same |
 | `EveryLieTest.everyKindOfBadBatchIsCertifiedAndVoid` | It also requires a false figure of work. The liar now sends 32 batches at once, which are judged in any order, and the first ten once lacked that kind. It waits for all 32 |
@@ -1042,7 +1042,7 @@ The second reader's verdicts follow the table.
 | `NamedBlockStandsTest`, whose block was final only through a lost descendant | The same four disks, with that block as the base |
 | `OrderingTakenOverTest.overAThird…CanHaveTheSameMoneySpentTwice` | The same attack, in which neither transfer may be saved |
 | `HistoryCheckerTest.savedWithOneNodeTooFew` and the campaign's `no-quorum-execution`, with nine executors away | Five away |
-| The first form of `OrderingFailuresIT.rivalTransfers…`, which paused each pair of executors. Once a pair never logged its branch, probably because a block of the other waited in its socket | Each pair is killed, all four seats lie, and a branch also takes its member's disperser's batches. The assertions are the same |
+| The first form of `OrderingFailuresIT.rivalTransfers…`, which paused each pair of executors. Once a pair never logged its branch, probably because a block of the other waited in its socket | Each pair is killed, all four seats lie, and a branch also takes its member's disperser's batches. Its two finalizations then differ in view and convict no single orderer, so the check that `status` shows a conviction has moved to `ConvictedExecutorIT` |
 | `OneChain`'s rule that a recovery gives up no block that was served | It gives up none that was attested, and orderers are held to their earlier votes |
 
 A second reader, who wrote none of these, compared them with 9fc37213's.
@@ -1057,6 +1057,7 @@ A second reader, who wrote none of these, compared them with 9fc37213's.
 | Vouching, and the two cases of the old survey | Rightly deleted: each tested only what is gone |
 | `NamedBlockStandsTest`, `OrderingTakenOverTest` | As strict. The second now also demands that both sides finalize |
 | `savedWithOneNodeTooFew`, `no-quorum-execution` | Stricter |
+| `OrderingFailuresIT.rivalTransfers…`, by another reader | As strict on the fork, the alarm and the transfers. The demand for a conviction was wrong for two views, but its successor convicts an executor, so this test now passes with no orderer shown as convicted |
 | `OneChain` | Weaker by design. Where forks are allowed it checks only what is attested, and the checker of votes stands in for the rest. In `RestoreFromBackupsTest`, which has no executors, the base is the follower's head by construction |
 
 ## `pay` and `account import` without journals
@@ -1099,7 +1100,7 @@ And no test retried a routed payment from a lost folder once its route was spent
 a retry's receipt may have a newer seal, and a token outlives its folder's cache.
 
 `GatewayKeysIT.nothingRunsAfterItsDeadlineThoughItWasSentBefore` paused two of four orderers. One of the others once proposed the transfer 2.8 s before its deadline,
-so it rightly settled. The test now pauses all four, and demands the same. No second reader has checked that yet.
+so it rightly settled. The test now pauses all four, and demands the same. A second reader agreed that **the old test was wrong**, since a deadline binds the block's time, and found the new one **as strict**: no assertion or wait changed.
 
 ## The payment journal's own tests
 
@@ -1143,11 +1144,7 @@ With [the echo](echo.md), saving needs nine executors, and only confirmed blocks
 | `SilentSourcesTest` silenced the two orderers that an executor asks | It asks four, and all four are silenced |
 | `CatchUpTest.answerThatIsTooLong…` demanded that two parts arrive in order, which links do not promise | It sorts them by their numbers first |
 
-## A command whose two executors are down
-
-`MemberCommandsIT.commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown` killed two of four executors, which now stops saving. One is killed, and the command is given a dead address for the other,
-so it still reaches neither. It awaits a second reader.
-The same second reader compared these.
+The second reader of the echo's tests compared these. `FloodAndPauseTest` is judged [below](#checkers-marks-and-planted-bugs-after-the-echo).
 
 | Row | Verdict |
 |---|---|
@@ -1157,13 +1154,16 @@ The same second reader compared these.
 | `IndexerRecoveryTest` | As strict in effect: the empty blocks that a replay may now pass hold no entry |
 | `AttestationTest`, `IndexRepairTest`, `ExecutionTakenOverTest`, `SilentSourcesTest`, `CatchUpTest` | As strict, with the same assertions |
 
+## A command whose two executors are down
+
+`MemberCommandsIT.commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown` killed two of four executors, which now stops saving. One is killed, and the command is given a dead address for the other,
+so it still reaches neither. A second reader agreed that **the old test was wrong**, since two executors of four can save nothing, and found the new one **as strict**: both first choices refuse the command, which must still succeed in the same time.
+
 ## The checker of pieces
 
-`KeptPieces` now finds a piece on a disk by its whole encoding, and not by its data alone ([B845](bugs/B845-a-header-taken-for-a-piece.md)). No second reader has checked this yet.
+`KeptPieces` now finds a piece on a disk by its whole encoding, and not by its data alone ([B845](bugs/B845-a-header-taken-for-a-piece.md)). A second reader agreed that **the old checker was wrong**, and found the new one **stricter**: a stored piece holds that whole encoding, and a piece that is not found fails the checks of promises and of recovery.
 
 ## nemesis on payment keys
-
-These await a second reader.
 
 | Before | Now |
 |---|---|
@@ -1173,9 +1173,35 @@ These await a second reader.
 | *unordered-pieces-go* allowed no piece beyond the audit's batches | The same, unless all orderers were wiped. Then it allows as many more as a holder took between the last demand for progress and the wipe |
 | `scripts/examine-gateway` | It is deleted. `nemesis` has each of its checks: *one-outcome*, *goes-on*, *paid-once*, *right-feed*, *status-is-true*, *right-read*, *read-your-saves* and *stream-no-gap-or-repeat* |
 
+A second reader compared these with 9fc37213's, by reading only.
+
+| Row | Verdict |
+|---|---|
+| *signed-once* | The old check is wrong for keys, which may have several attempts. As strict: final answers must agree, *paid-once* is unchanged, and the doctor forges each new case |
+| `AB03` | Stricter |
+| Restores | The demands are stricter, but **the load is lighter**: three callers tell these stories where ten did, and nobody compared the harms in a run. Restoring `TELLERS` would mend that. Two runs with no name also no longer share a payee, which `pay` now refuses |
+| *unordered-pieces-go* | The same without a wipe, and P76 keeps the pieces of given-up blocks. **After a wipe it is looser than P76**: the allowance also counts pieces that stayed ordered, and a holder's whole count if its first metrics went unanswered. It should be the batches in the orderers' final blocks above the base |
+| `scripts/examine-gateway` | As strict. All seven checks have a successor, and "streams end" demands the whole stream |
+
 ## Two checks that were wrong in the first whole run
 
 | Check | Why it was wrong | Now |
 |---|---|---|
 | `no-key-used-twice` in nemesis demanded that the audit exit with 0 | The audit exits with 1 if any executor signed a false root, as the scripted liar had at 73 heights | It demands 1 exactly if an executor differs. `audit-agrees` demands that only liars do |
 | The variant `no-echo` in `spec/` broke another promise first | It let a log restart at any block, which only an echo can cause | No log restarts in it, and it breaks `oneBranch` |
+
+A second reader agreed that **both were wrong**, and found both replacements **as strict**. The audit's 1 is its documented answer to a false root, while a key used twice, a wrong root and an honest executor that differs each still fail.
+The model's change only takes steps from the one variant that must fail, so its trace was possible before, and no variant that must hold changed.
+
+## Checkers, marks and planted bugs after the echo
+
+A second reader compared these with 9fc37213's, by reading only.
+
+| Change | Verdict |
+|---|---|
+| `HonestVotes` excuses a pruned vote up to the highest finalized view, and no longer the tip's | The old bound is wrong under forks, where the tip is only what is attested. It is the same without forks or recoveries, and the vote must still have been synced. **Slightly weaker** after a recovery, since `OneChain.forgetAbove` does not lower that view |
+| `FloodAndPauseTest` lost its mark for B666 | Stricter as a test, with the same seed, faults and limit. But **no test reaches B666 now**, and it is open. That takes a new search, and a marked case beside this one |
+| `ScatteredJunkTest` takes its pace from `LanePace` | As strict: for two processes the formula and the bound are the old ones, and none holds back |
+| Its new marked case of three replicas tries four settings, where it tried one | **Weaker**: it stops at the first that fails, so the first form's setting, 45 ms with a lag of two ticks, is no longer guarded. Each setting should be a case, marked only if it fails |
+| The planted bug `piece-deleted-early` moved to `PieceDeleter` | It fits the new rule of deletion. **Weaker in one way**: the old line in `PieceStore.forgetPassed` still decides what is listed as expired, and nothing is planted there. The old bug should return under another name |
+| `recovery-keeps-old-certificates` replaced `recovery-keeps-the-last-nullification` | As strict. The old line is gone, and the new bug keeps nullifications and notarizations alike |
