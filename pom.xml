@@ -18,21 +18,21 @@
   </licenses>
 
   <modules>
-    <module>protocol</module>
-    <module>storage</module>
-    <module>ordering</module>
-    <module>execution</module>
-    <module>runtime</module>
-    <module>client</module>
-    <module>custody</module>
-    <module>member</module>
-    <module>backoffice</module>
-    <module>gateway</module>
-    <module>localnet</module>
-    <module>terminal</module>
-    <module>simulator</module>
-    <module>testbed</module>
-    <module>cli</module>
+    <module>ledger/protocol</module>
+    <module>ledger/storage</module>
+    <module>ledger/ordering</module>
+    <module>ledger/execution</module>
+    <module>ledger/runtime</module>
+    <module>clients/java</module>
+    <module>clients/custody</module>
+    <module>tools/member</module>
+    <module>clients/backoffice</module>
+    <module>clients/gateway</module>
+    <module>tools/localnet</module>
+    <module>tools/terminal</module>
+    <module>testing/simulator</module>
+    <module>testing/testbed</module>
+    <module>tools/cli</module>
   </modules>
 
   <properties>
@@ -43,7 +43,7 @@
     <bouncycastle.version>1.87</bouncycastle.version>
     <!-- Empty means the jar with every platform's library; the linux-x86_64 profile narrows it. -->
     <rocksdb.classifier/>
-    <test.jvm.flags>"@${maven.multiModuleProjectDirectory}/testkit/jvm.options"</test.jvm.flags>
+    <test.jvm.flags>"@${maven.multiModuleProjectDirectory}/testing/testkit/jvm.options"</test.jvm.flags>
     <!-- So that -Dtest=Name works together with -am, whose other modules have no such test. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <failsafe.failIfNoSpecifiedTests>false</failsafe.failIfNoSpecifiedTests>
@@ -280,7 +280,7 @@
             <configuration>
               <compileSourceRoots>
                 <root>${project.build.testSourceDirectory}</root>
-                <root>${maven.multiModuleProjectDirectory}/testkit</root>
+                <root>${maven.multiModuleProjectDirectory}/testing/testkit</root>
               </compileSourceRoots>
             </configuration>
           </execution>
@@ -328,7 +328,7 @@
           <java>
             <includes>
               <include>src/*/java/**/*.java</include>
-              <include>testkit/**/*.java</include>
+              <include>testing/testkit/**/*.java</include>
               <include>scripts/tests/*.java</include>
             </includes>
             <palantirJavaFormat>

@@ -8,7 +8,7 @@ as bad as a liar. Beside f real liars that is a fork.
 
 The starting design answers with a fence: take H, the highest certified view, from n−f others "that
 have lost nothing", and sign nothing through view H+2. That had been argued on paper only. The models
-in [`spec/`](../spec/README.md) were written to find out whether it is right, and what it rests on.
+in [`spec/`](../testing/spec/README.md) were written to find out whether it is right, and what it rests on.
 
 ## Why H+2, for any n
 

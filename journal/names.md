@@ -7,11 +7,11 @@ dozen production names were used more than once, and the client, ordering and st
 **What was done.** Each class was named after its role, and the large packages were divided by their parts. Methods, variables
 and a few metrics followed. A program made the change from a table, resolving every name with the compiler. Afterwards every name
 in the code still resolved to the same declaration, a fixed set of simulator runs had the same trace hashes, and every planted bug
-still applied. No format changed. [A test](../cli/src/test/java/granary/architecture/NamingTest.java) keeps the names distinct.
+still applied. No format changed. [A test](../tools/cli/src/test/java/granary/architecture/NamingTest.java) keeps the names distinct.
 
 **What it cost.** Java has no visibility between a package and the world, so about 700 classes and members that were private to
 a flat package became public. Only those that another package uses were widened. A Java module for each layer would hide them
-again, but the tests that [keep the layers apart](../cli/src/test/java/granary/architecture/SeparationTest.java) already forbid
+again, but the tests that [keep the layers apart](../tools/cli/src/test/java/granary/architecture/SeparationTest.java) already forbid
 one layer to use another.
 
 **What stayed.** Batch, piece, certificate, disperser, holder, lane, attestation, seal, receipt, hold, fence and floor are the

@@ -18,7 +18,7 @@ container that was started anew for each job.
 | **A window on the executors, and a log for each member** | Chosen. 0.3 to 0.4 µs a key on the prototype, and five minutes of keys in memory. The price is that a payer with no cache reads its member's log first |
 
 The payer now asserts *I know every key that was used through ledger time T*. No restore and no sibling can make that false.
-[The key log](key-log.md) has the executors' side, and [`spec/keys.pml`](../spec/keys.pml) the model.
+[The key log](key-log.md) has the executors' side, and [`spec/keys.pml`](../testing/spec/keys.pml) the model.
 
 ## Where the build left the first sketch
 

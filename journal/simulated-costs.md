@@ -8,7 +8,7 @@ visible on one core, in a way that survives a change of protocol.
 
 ## The model
 
-It is off unless a world is given [`Hardware`](../simulator/src/main/java/granary/testbed/sim/cost/Hardware.java), so every
+It is off unless a world is given [`Hardware`](../testing/simulator/src/main/java/granary/testbed/sim/cost/Hardware.java), so every
 other seed keeps its trace. Nothing in it knows a message's type.
 
 **Links.** Each message is encoded for its size. It waits in an outbox with the runtime's bounds: no room at 1 MiB, dropped

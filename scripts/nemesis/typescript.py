@@ -7,7 +7,7 @@ import time
 from forms import HOT
 from network import HERE
 
-BUNDLE = "gateway/src/main/resources/granary/gateway/console/granary.js"
+BUNDLE = "clients/gateway/src/main/resources/granary/gateway/console/granary.js"
 
 
 class TypeScriptReader:

@@ -28,6 +28,7 @@ final class Catalogue {
     private static final int HEAP_GIB = 3;
     private static final int SECONDS_PER_CLASS = 10;
 
+    private static final Pattern ARTIFACT = Pattern.compile("(?m)^  <artifactId>(.*)</artifactId>");
     private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
     private static final Pattern SLOW_SECONDS = Pattern.compile("@Slow\\(seconds = (\\d+)\\)");
     private static final Pattern CORES = Pattern.compile("@Cores\\((\\d+)\\)");
@@ -42,7 +43,11 @@ final class Catalogue {
         }
 
         String moduleName() {
-            return module.getFileName().toString();
+            return ARTIFACT.matcher(read(module.resolve("pom.xml")))
+                    .results()
+                    .findFirst()
+                    .orElseThrow()
+                    .group(1);
         }
 
         boolean startsProcesses() {
@@ -149,7 +154,7 @@ final class Catalogue {
 
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + root.resolve("testkit/jvm.options"),
+                "@" + root.resolve("testing/testkit/jvm.options"),
                 "-Xmx" + HEAP_GIB * threads + "g",
                 "-Dgranary.root=" + root,
                 "-Dbasedir=" + first.module(),

@@ -4,7 +4,7 @@ import { build } from 'esbuild';
 
 /** Committed, so that building and running the ledger needs no Node. */
 export const BUNDLE = new URL(
-  '../../../gateway/src/main/resources/granary/gateway/console/granary.js',
+  '../../gateway/src/main/resources/granary/gateway/console/granary.js',
   import.meta.url,
 );
 

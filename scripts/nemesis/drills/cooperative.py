@@ -70,7 +70,7 @@ class Cooperative(Network):
         (self.hsm / "tokens").mkdir(parents=True)
         (self.hsm / "softhsm2.conf").write_text(f"directories.tokendir = {self.hsm / 'tokens'}\n")
         write_key(self.hsm / "pin", PIN)
-        source = self.checkout / "cli/src/test/resources/granary/cli/faulty-hsm.c"
+        source = self.checkout / "tools/cli/src/test/resources/granary/cli/faulty-hsm.c"
         for command in (["cc", "-shared", "-fPIC", "-Wl,-Bsymbolic", "-I/usr/include/p11-kit-1", f'-DFOLDER="{self.hsm}"', f'-DSOFTHSM="{SOFTHSM}"', "-o", "faulty.so", source],
                         ["softhsm2-util", "--init-token", "--free", "--label", "bank", "--so-pin", "00000000", "--pin", PIN]):
             subprocess.run(command, cwd=self.hsm, env=os.environ | {"SOFTHSM2_CONF": str(self.hsm / "softhsm2.conf")}, check=True, capture_output=True)

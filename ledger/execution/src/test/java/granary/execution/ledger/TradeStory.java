@@ -1,0 +1,173 @@
+package granary.execution.ledger;
+
+import granary.execution.ledger.history.LedgerHead;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.MerkleTree;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signable;
+import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.ProvenRecords;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.Receipt;
+import granary.protocol.state.Seal;
+import granary.protocol.transaction.AccountStatus;
+import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Operation.DefineAsset;
+import granary.protocol.transaction.Operation.Issue;
+import granary.protocol.transaction.Operation.OpenAccount;
+import granary.protocol.transaction.Operation.PlaceHold;
+import granary.protocol.transaction.Operation.PostHold;
+import granary.protocol.transaction.Operation.Redeem;
+import granary.protocol.transaction.Operation.Rekey;
+import granary.protocol.transaction.Operation.ReleaseHold;
+import granary.protocol.transaction.Operation.SetStatus;
+import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
+import granary.protocol.verify.Verifier;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A short history, truly signed and run by the real ledger, on the network of the published vectors. */
+final class TradeStory {
+    static final Path VECTORS = Path.of("../..", "docs", "vectors");
+    static final AssetId CASH = new AssetId(0, "USD");
+    static final AssetId WHEAT = new AssetId(0, "HRW-2.2026");
+    static final long BUYER_CASH = 5;
+    static final long SELLER_CASH = 6;
+    static final long SELLER_WHEAT = 7;
+    static final long BUYER_WHEAT = 8;
+
+    final Genesis genesis = GenesisFile.read(VECTORS.resolve("genesis.json"));
+    final Verifier verifier = new Verifier(genesis, Ed25519.SCHEME);
+    final List<Transaction> transactions = new ArrayList<>();
+    final List<ExecutedBlock> blocks = new ArrayList<>();
+    final Ledger ledger;
+    final Transaction trade;
+    final HoldId lien;
+    final Seal seal;
+
+    TradeStory() {
+        ledger = Ledger.open(
+                genesis,
+                OpeningAccounts.of(
+                        List.of(new DefineAsset(Fixture.UNIT, new Goods.Currency("units", 0), 0)),
+                        IntStream.range(0, 5)
+                                .mapToObj(number -> new OpeningAccounts.Opening(
+                                        number, Fixture.UNIT, keys(1, "account:" + number), 1000))),
+                1);
+        run(sign(
+                Origins.ofMember(0),
+                List.of("member:0", "account:0", "account:1"),
+                new DefineAsset(CASH, new Goods.Currency("US dollar", 2), 0),
+                new DefineAsset(WHEAT, new Goods.Grain("Hard red winter wheat", "No. 2", 2026, "bushels", 3), 1),
+                new OpenAccount(BUYER_CASH, CASH, keys(2, "buyer:0", "buyer:1", "buyer:2")),
+                new OpenAccount(SELLER_CASH, CASH, keys(1, "seller")),
+                new OpenAccount(SELLER_WHEAT, WHEAT, keys(1, "seller")),
+                new OpenAccount(BUYER_WHEAT, WHEAT, keys(1, "buyer:0")),
+                new Issue(CASH, BUYER_CASH, 5_000_000),
+                new Issue(WHEAT, SELLER_WHEAT, 8_000_000)));
+        trade = sign(
+                BUYER_CASH,
+                List.of("buyer:0", "buyer:2", "seller"),
+                new Transfer(SELLER_WHEAT, BUYER_WHEAT, 5_000_000),
+                new Transfer(BUYER_CASH, SELLER_CASH, 3_125_000),
+                new PlaceHold(SELLER_CASH, BUYER_CASH, 100_000, 2, 3, PlaceHold.NEVER),
+                new PlaceHold(SELLER_CASH, BUYER_CASH, 700, 2, 3, genesis.createdMillis() + 2500));
+        lien = HoldId.of(trade.key(), 2);
+        run(trade, sign(SELLER_CASH, List.of("seller"), new Transfer(SELLER_CASH, SELLER_WHEAT, 1)));
+        run(
+                sign(2, List.of("account:2"), new PostHold(lien, 60_000), new Transfer(2, 3, 250)),
+                sign(3, List.of("account:3"), new ReleaseHold(lien)),
+                sign(
+                        SELLER_CASH,
+                        List.of("seller", "account:0"),
+                        new Redeem(CASH, SELLER_CASH, 25_000),
+                        new Rekey(SELLER_CASH, keys(2, "seller", "seller:1"))),
+                sign(Origins.ofMember(0), List.of("member:0"), new SetStatus(4, AccountStatus.FROZEN)));
+        seal = seal(ledger.head());
+    }
+
+    Receipt receipt(int height, int position) {
+        return new Receipt(blocks.get(height - 1).tree().prove(position), block(height), seal);
+    }
+
+    ProvenBlock block(int height) {
+        var history = new MerkleTree(
+                blocks.stream().map(block -> block.record().leaf()).toList());
+        return new ProvenBlock(blocks.get(height - 1).record(), history.path(height - 1));
+    }
+
+    ProvenRecords prove(RecordKey key) {
+        return ledger.register().prove(key);
+    }
+
+    private void run(Transaction... inBlock) {
+        BlockHeader header = Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 1000);
+        blocks.add(ledger.apply(header, List.of(inBlock)));
+    }
+
+    private Transaction sign(long origin, List<String> signers, Operation... operations) {
+        var id = new TransactionId(genesis.createdMillis() << 16 | 0x7000, 1L << 63 | transactions.size());
+        List<PublicKey> keys =
+                signers.stream().map(name -> key(name).publicKey()).toList();
+        String reference = operations.length > 1 ? "Contract 4471, café" : "";
+        var body = new TransactionBody(
+                TransactionBody.networkTag(genesis), id, origin, keys, List.of(operations), reference, Bytes.EMPTY);
+        transactions.add(Transaction.of(
+                body,
+                signers.stream()
+                        .map(name -> Authorisation.sign(genesis, key(name), List.of(body.hash()))
+                                .getFirst())
+                        .toList()));
+        return transactions.getLast();
+    }
+
+    private Seal seal(LedgerHead head) {
+        Vote vote = Vote.toFinalize(head.header().view(), head.header().digest());
+        return new Seal(
+                head.attestation(),
+                signedBy(Layer.EXECUTION, 2, head.attestation()),
+                new VoteCertificate(vote, signedBy(Layer.ORDERING, 3, vote)),
+                head.state());
+    }
+
+    private CommitteeSignatures signedBy(Layer layer, int count, Signable statement) {
+        return new CommitteeSignatures(IntStream.range(0, count)
+                .mapToObj(index -> new CommitteeSignatures.Entry(
+                        index, key(new NodeId(layer, index).toString()).sign(genesis.bytesToSign(statement))))
+                .toList());
+    }
+
+    private static Keyring keys(int threshold, String... names) {
+        return new Keyring(
+                threshold, Stream.of(names).map(name -> key(name).publicKey()).toList());
+    }
+
+    private static Signer key(String name) {
+        return Ed25519.SCHEME.signer(Arrays.copyOf(name.getBytes(StandardCharsets.UTF_8), 32));
+    }
+}

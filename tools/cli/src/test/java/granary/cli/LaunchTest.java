@@ -1,0 +1,55 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.cli.terminal.ExitCode;
+import granary.runtime.NativeLibraries;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The options that {@code scripts/launch} gives a command's JVM. */
+class LaunchTest {
+    @TempDir
+    Path jvmFiles;
+
+    /** A release comes unpacked, so its gateway and its commands run even if the temporary folder is full or noexec. */
+    @Test
+    void aCommandUsesTheNativeCodeThatIsUnpacked() throws IOException {
+        assertThat(optionsOf("gateway")).noneMatch(option -> option.contains("java.library.path"));
+
+        List<String> options = NativeLibraries.unpack(jvmFiles);
+
+        assertThat(optionsOf("gateway")).containsAll(options);
+    }
+
+    /** An unknown command is printed back. The bytes are made by the shell, since this JVM's own locale may lack them. */
+    @ParameterizedTest
+    @CsvSource({"M\\303\\274ller, Müller", "status --dir M\\374ller, not in this locale's encoding"})
+    void withNoLocaleAnArgumentIsReadAsUtf8OrRefused(String octal, String printed) throws Exception {
+        var launch = new ProcessBuilder(
+                "bash",
+                "-c",
+                "exec bash ../scripts/launch \"$1\" \"$2\" \"$3\" $(printf \"$0\")",
+                octal,
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                System.getProperty("java.class.path"),
+                jvmFiles.toString());
+        launch.environment().keySet().removeIf(name -> name.startsWith("LANG") || name.startsWith("LC_"));
+        Process command = launch.redirectErrorStream(true).start();
+
+        assertThat(command.getInputStream()).asString(StandardCharsets.UTF_8).contains(printed);
+        assertThat(command.waitFor()).isEqualTo(ExitCode.BAD_INPUT);
+    }
+
+    private List<String> optionsOf(String command) throws IOException {
+        Process echo = new ProcessBuilder("bash", "../../scripts/launch", "echo", "a.jar", jvmFiles.toString(), command)
+                .start();
+        return List.of(echo.inputReader().readAllAsString().split(" ", -1));
+    }
+}
