@@ -1205,3 +1205,9 @@ A second reader compared these with 9fc37213's, by reading only.
 | Its new marked case of three replicas tries four settings, where it tried one | **Weaker**: it stops at the first that fails, so the first form's setting, 45 ms with a lag of two ticks, is no longer guarded. Each setting should be a case, marked only if it fails |
 | The planted bug `piece-deleted-early` moved to `PieceDeleter` | It fits the new rule of deletion. **Weaker in one way**: the old line in `PieceStore.forgetPassed` still decides what is listed as expired, and nothing is planted there. The old bug should return under another name |
 | `recovery-keeps-old-certificates` replaced `recovery-keeps-the-last-nullification` | As strict. The old line is gone, and the new bug keeps nullifications and notarizations alike |
+
+## What was mended after that reading
+
+The restore stories have their ten callers again. `OneChain` lowers its finalized view in a recovery. The first setting of three replicas on slower links is a test of its own.
+The planted bug in `PieceStore` is back as `piece-listed-early`: chaos seed 1 catches it, and `ExpiryTest` no longer does.
+Still weaker are the count of pieces after all orderers are wiped, a test that reaches B666, and a convicted orderer in `status` on real processes.

@@ -6,7 +6,7 @@ import time
 import traceback
 
 from record import STORY_MEMBERS, entry_of
-from stories import STORIES
+from stories import STORIES, TELLERS
 from stories.story import COMMANDS_AT_ONCE, MONEY, Abandoned, Story, money
 
 
@@ -20,7 +20,7 @@ class Storytellers:
         Story("assets", self.callers, self.dice, self.commands).arrange(
             *({"type": "define-asset", "asset": money(member), "issuer": member, "scale": 0, "currency": MONEY} for member in STORY_MEMBERS))
         self.threads = [threading.Thread(target=self.repeat, args=[tell, random.Random(self.dice.random())], name=tell.__name__, daemon=True)
-                        for tell in self.stories]
+                        for tell in self.stories for _ in range(TELLERS.get(tell, 1))]
         for thread in self.threads:
             thread.start()
 

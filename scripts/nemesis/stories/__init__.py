@@ -13,3 +13,5 @@ STORIES = {
     accounts.refusals: 180, accounts.drafts: 180,
     access.tokens: 240, access.unreachable_ledger: 400, interbank.route: 180, interbank.netting: 240, ceremony.founding: 3600,
 }
+# Several callers tell each of these at once.
+TELLERS = {restores.restored_gateway: 4, restores.restored_bank_files: 3, restores.restored_payments: 3}

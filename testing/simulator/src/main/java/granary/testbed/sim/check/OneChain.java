@@ -144,6 +144,7 @@ public final class OneChain implements Observer {
     void forgetAbove(long view) {
         Violation.unless(tip().view() <= view, () -> "a block is final in view " + tip().view() + ", above " + view);
         certifiedByView.keySet().removeIf(certified -> certified > view);
+        finalizedView = Math.min(finalizedView, view);
     }
 
     /** What honest orderers hand to followers must be the chain. */

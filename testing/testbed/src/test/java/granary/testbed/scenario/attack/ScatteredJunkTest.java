@@ -137,6 +137,11 @@ class ScatteredJunkTest {
     }
 
     @Test
+    void soIsALaneOfThreeReplicasTwoTicksApartOnSlowerLinks() {
+        sendFromThreeReplicas(SLOWER_LINK_MILLIS, 2, BOUND_MILLIS);
+    }
+
+    @Test
     @KnownBug(value = "B640", failsWith = "the longest wait of three processes")
     void soIsALaneOfThreeReplicasOnSlowerLinks() {
         // The waits lie close to the bound, so whether one case exceeds it depends on the draws.
