@@ -1211,3 +1211,8 @@ A second reader compared these with 9fc37213's, by reading only.
 The restore stories have their ten callers again. `OneChain` lowers its finalized view in a recovery. The first setting of three replicas on slower links is a test of its own.
 The planted bug in `PieceStore` is back as `piece-listed-early`: chaos seed 1 catches it, and `ExpiryTest` no longer does.
 Still weaker are the count of pieces after all orderers are wiped, a test that reaches B666, and a convicted orderer in `status` on real processes.
+
+## A lie that chaos seldom told
+
+`ChaosRunTest` demands that its 60 seeds tell `false-entries`, and twice an unrelated change moved the draws so that none did. No promise was broken. The test, its seeds and its limits are unchanged:
+the generator now draws that lie six times as often, but not for the workloads of pinned seeds.

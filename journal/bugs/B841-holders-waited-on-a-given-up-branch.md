@@ -19,3 +19,5 @@ Views would not do, since two recoveries from emptied disks may start at the sam
 ## Tests
 
 `GivenUpBranchTest.holdersLeaveIt…` gives up two minutes of blocks.
+
+The fix at first skipped a tip that was higher but not later, so its forger was no longer named. `FalseHeightTest` showed that, and such a tip is checked again.

@@ -99,7 +99,9 @@ final class ChainTipQuery {
         }
         awaited.clear(orderer.index());
         VoteCertificate finalization = answer.finalization();
-        if (finalization == null || !isLater(answer.header())) {
+        // A tip that is only higher moves nothing, but is checked so that a forger is named.
+        if (finalization == null
+                || !(isLater(answer.header()) || answer.header().height() > tip.height())) {
             checkLatest(orderer, answer);
             return;
         }

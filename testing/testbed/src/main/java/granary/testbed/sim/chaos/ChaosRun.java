@@ -72,10 +72,15 @@ public final class ChaosRun {
         /** Trading, and claims on payment keys. */
         EVERYTHING;
 
-        /** False entries need somebody who reads entries. */
+        /** False entries are told only if somebody reads from the liar just then, so they are drawn more often. */
         List<Lie> lies() {
+            int falseEntries = switch (this) {
+                case TRANSFERS -> 0;
+                case TRADING -> 1;
+                case EVERYTHING -> 6;
+            };
             return Stream.of(Lie.values())
-                    .filter(lie -> this != TRANSFERS || lie != Lie.FALSE_ENTRIES)
+                    .flatMap(lie -> Collections.nCopies(lie == Lie.FALSE_ENTRIES ? falseEntries : 1, lie).stream())
                     .toList();
         }
     }
