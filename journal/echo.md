@@ -68,6 +68,31 @@ Three changes lie between the two builds.
 
 The log takes as much disk as an orderer's chain. `HeapRequirement` was not raised for the log's buffers, and the trial of all bounds was not run again.
 
+### On one machine
+
+These are real processes at 31/60/13, on 32 AMD EPYC cores with only AVX2, in the order in which they ran. [The commands](../docs/performance.md#what-payment-keys-and-the-echo-cost) are in the manual.
+The later commits have payment keys too, which this load does not use. Every transfer was saved, with no violation. 9fc37213 does not count late transfers.
+
+| A second | Commit | Median, ms | Worst p99 | Late in a million | In own lanes | Cores: ordering, storage, execution, clients |
+|---:|---|---:|---:|---:|---:|---|
+| 15,000 | 9fc37213 | 1,605 | 4,816 | | 100% | 8.0, 6.0, 10.4, 2.9 |
+| | f091b958 | 1,880 | 4,064 | 403,503 | 100% | 7.8, 6.1, 10.6, 2.9 |
+| | 9fc37213 | 1,074 | 2,654 | | 99.8% | 8.5, 5.7, 10.0, 2.9 |
+| | f091b958 | 1,237 | 3,330 | 73,106 | 100% | 8.2, 5.7, 10.4, 2.8 |
+| | 9fc37213 | 1,064 | 2,934 | | 100% | 8.5, 5.7, 10.0, 2.9 |
+| | f091b958 | 1,083 | 2,810 | 42,995 | 99.9% | 8.1, 5.7, 10.3, 2.9 |
+| 3,000 | 9fc37213 | 352 | 668 | | 100% | 9.1, 4.8, 5.7, 2.4 |
+| | 476c0e0f | 318 | 542 | 0 | 90% | 9.2, 5.4, 5.7, 2.1 |
+| | 9fc37213 | 190 | 263 | | none | 6.3, 4.4, 4.5, 1.5 |
+| | 476c0e0f | 198 | 410 | 0 | 1.5% | 6.7, 4.6, 5.0, 1.6 |
+| | 9fc37213 | 193 | 323 | | none | 6.6, 4.6, 4.7, 1.6 |
+| | 476c0e0f | 193 | 287 | 0 | none | 6.4, 4.4, 4.7, 1.5 |
+
+At 15,000 both commits collapsed into the members' own lanes, even after 85 s of warm-up, and made 3 to 5 blocks a second in place of 10. The later commit's median was higher in each pair, by 18 to 275 ms,
+but the ranges overlap, and an overload does not show what the echo adds. So the target is not shown at that rate.
+
+At 3,000 the median of the three runs grew by 5 ms, as the simulator had said. The first two runs also fell into own lanes. In them the virtual processors waited 86 and 23 s for their host, against under 2 s in the others.
+
 ## What was tried on real processes
 
 A 4/4/4 ledger of 9fc37213 had two executors stopped at different heights, and then all nodes. The new build opened it, saved a transfer, and its audit compared 431 roots.

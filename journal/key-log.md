@@ -51,6 +51,21 @@ On a real 4/4/4 network on the same loaded machine, one client read 496,190 entr
 **Left as it is:** state sync fetches the pages of one log one after another, since each is checked against the next. Different logs go side by side. If one log alone takes 40,000 keys a second,
 its window is 3,000 round trips, and a peer that dawdles can stretch each of its turns to a second. The executor replays from storage meanwhile. That case has not been measured.
 
+## Reading a log into a cache
+
+`scripts/measure-payers start` times a gateway from the command that starts it to its first settled payment. It ran at 476c0e0f, on 4/4/4 and 32 AMD EPYC cores with only AVX2.
+Each claim has one key. The rate is the keys over the time that a start without a cache takes beyond one with it.
+
+| Keys | With a cache, s | Without | Keys a second | Peak memory without, MiB | Tables, MiB |
+|---:|---:|---|---|---|---:|
+| 2 million | 3.94 | 7.32, 7.69, 8.06 | 592,000, 533,000, 485,000 | 564, 575, 522 | 266 |
+| 4 million | 4.22 | 12.24, 12.87, 12.67 | 499,000, 462,000, 473,000 | 623, 580, 504 | 532 |
+
+**The target of 500,000 a second is missed.** The second two million took 5.0 s, which is 400,000 a second, so a longer log may be slower still. Memory did not grow with the log.
+This was not profiled. Reading alone was twice as fast, on another machine, so the writes to RocksDB are the first suspect.
+
+A first attempt filled another member's log by mistake. Its eight starts took 4.07 to 4.44 s, and show only the start. The script now fails if the cache is too small to hold the keys.
+
 ## Old ledgers
 
 A claim's bytes made a batch void in 0.2. An activation height would make a batch's verdict depend on the chain, which evidence and storage cannot see. So claims are well formed only under a header

@@ -44,6 +44,35 @@ The one way to pay twice is a cursor that is paired with a store that lacks a re
 object, so a look-up could read the old cursor and the new, empty store. Now a view holds one store and its cursor, and a failed store is never used again.
 `PaymentKeysTest` deletes, cuts and flips a bit in each file.
 
+## What payers see
+
+These are all the runs behind [the manual's figures](../docs/performance.md#what-payment-keys-and-the-echo-cost), on 4/4/4 and 32 AMD EPYC cores with only AVX2. The commits ran by turns.
+Every payment settled, and every balance was right.
+
+| | 9fc37213 | aea826ea |
+|---|---|---|
+| One caller, about 105 payments a run: median, ms | 114, 115, 116 | 118, 123, 118 |
+| Its p99 | 166, 166, 169 | 170, 175, 172 |
+| 256 callers: payments a second | 821, 921, 822 | 973, 878, 942 |
+| Their p99, ms | 483, 393, 492 | 363, 397, 360 |
+| Bulks of 100 from 8 callers: payments a second | 3,578, 3,515, 3,549 | 1,904, 1,867, 1,911 |
+| A bulk's median, ms | 201, 203, 201 | 400, 401, 399 |
+| `pay` of one row, s | 4.88, 4.68, 4.59 | 3.57, 3.97, 3.06 |
+| `pay` of 100,000 rows | 8.83, 8.65, 8.38 | 13.91, 13.32, 11.58 |
+| `balance` | 2.29, 2.21, 2.19 | 2.47, 2.51, 2.36 |
+
+A single payment was to wait no longer than before, and waits 3 ms longer. These runs cannot tell the keys' share from the echo's, which is [about that much](echo.md#on-one-machine).
+A bulk goes to the ledger twice, first to bind its key, so callers that wait for each answer get half as much through. The slower large `pay` and `balance` were not profiled.
+
+| `bench` at 15,000 a second, aea826ea | Plain | `--keyed` |
+|---|---|---|
+| Median, ms | 194, 196, 191 | 204, 204, 203 |
+| Worst p99 | 258, 257, 255 | 275, 274, 275 |
+| Cores of the four executors | 3.10, 3.18, 2.93 | 4.08, 4.14, 3.99 |
+| Cores of the clients | 2.20, 2.36, 2.17 | 3.21, 3.17, 3.22 |
+
+That is about 16 µs more of an executor for each transfer, after only 10 s of warm-up. It includes the claim's signature, the disk and serving 45 logs, so it does not test [the target of 1 µs](key-log.md#what-a-key-costs).
+
 ## The upgrade
 
 The sketch imported each journal, searched the ledger above that journal's floor in case it was stale, and then had the operator declare that all
