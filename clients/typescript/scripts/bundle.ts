@@ -3,10 +3,7 @@ import { fileURLToPath } from 'node:url';
 import { build } from 'esbuild';
 
 /** Committed, so that building and running the ledger needs no Node. */
-export const BUNDLE = new URL(
-  '../../gateway/src/main/resources/granary/gateway/console/granary.js',
-  import.meta.url,
-);
+export const BUNDLE = new URL('../../gateway/src/main/resources/granary/gateway/console/granary.js', import.meta.url);
 
 const LIBRARIES = ['@noble/curves', '@noble/hashes', '@scure/base'];
 
