@@ -24,7 +24,7 @@ class AlertRulesIT {
 
     @Test
     void everyAlertLinksToARunbookOfItsOwnAndNoRunbookIsLeftOver() throws IOException {
-        String manual = read("../../docs/operations.md");
+        String manual = read("../docs/operations.md");
         List<String> runbooks = all("(?m)^### (.+)\\n\\n[^#]", manual.substring(manual.indexOf("## Runbooks"))).stream()
                 .map(title ->
                         "docs/operations.md#" + title.toLowerCase(Locale.ROOT).replace(' ', '-'))

@@ -35,7 +35,7 @@ class LaunchTest {
         var launch = new ProcessBuilder(
                 "bash",
                 "-c",
-                "exec bash ../scripts/launch \"$1\" \"$2\" \"$3\" $(printf \"$0\")",
+                "exec bash ../../scripts/launch \"$1\" \"$2\" \"$3\" $(printf \"$0\")",
                 octal,
                 Path.of(System.getProperty("java.home"), "bin/java").toString(),
                 System.getProperty("java.class.path"),
