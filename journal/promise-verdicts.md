@@ -1,5 +1,11 @@
 # The promises, checked on real processes
 
+## On `e45380ca`, after the fixes of B800 to B845
+
+One run, started by an author of the payers' library, on 4/4/4 beside a whole CI run:
+`run --seed 3 --minutes 3 --liars --cuts --stories none --ordeals none --disaster wipe-ordering --disaster wipe-execution`.
+No check was broken, over about 54,000 transactions, three gateways and both losses of a whole layer. It had no stories and no ordeals, so it does not reach B783.
+
 ## On `c6ca5176`, with payment keys and the echo
 
 A model that wrote none of those changes recorded and judged these runs. It did write the fixes of B780 to B782. All had 4/4/4 nodes, on a machine of 32 cores at a load of 140 to 240.
