@@ -7,13 +7,11 @@ import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.erasure.ReedSolomon;
 import granary.protocol.genesis.Genesis;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Erasure-codes a batch into one piece for each storage node, under a Merkle root, and decodes it again. It is safe to
@@ -35,8 +33,7 @@ public class BatchCode {
 
     /** Commits to the pieces with a Merkle root, whether or not they are a valid encoding of the batch. */
     public static Coded commit(byte[] batch, byte[][] pieces) {
-        var tree =
-                new MerkleTree(Arrays.stream(pieces).map(HashDomain.LEAF::hash).toList());
+        var tree = new MerkleTree(HashDomain.LEAF.hashEach(Arrays.asList(pieces)));
         List<Piece> withPaths = IntStream.range(0, pieces.length)
                 .mapToObj(index -> new Piece(index, Bytes.wrap(pieces[index]), tree.path(index)))
                 .toList();
@@ -56,7 +53,7 @@ public class BatchCode {
     public Optional<Bytes> decode(BatchHeader header, List<Piece> pieces) {
         byte[][] plain = code.plainPieces(indexesOf(pieces), dataOf(pieces), header.length());
         var leaves = new ArrayList<>(plainLeaves(plain, pieces));
-        leaves.addAll(parityLeaves(plain));
+        leaves.addAll(HashDomain.LEAF.hashEach(Arrays.asList(code.parityOf(plain))));
         Hash root = new MerkleTree(leaves).root();
         return root.equals(header.root()) && isPaddedWithZeros(plain, header.length())
                 ? Optional.of(Bytes.wrap(ReedSolomon.join(plain, header.length())))
@@ -111,14 +108,6 @@ public class BatchCode {
                         ? held[index ^ 1].path().siblings().getFirst()
                         : HashDomain.LEAF.hash(plain[index]))
                 .toList();
-    }
-
-    private List<Hash> parityLeaves(byte[][] plain) {
-        List<MessageDigest> digests =
-                Stream.generate(HashDomain.LEAF::begin).limit(total - needed).toList();
-        code.encodeParity(
-                plain, (index, _, slice, length) -> digests.get(index - needed).update(slice, 0, length));
-        return digests.stream().map(digest -> Hash.at(digest.digest(), 0)).toList();
     }
 
     private static boolean isPaddedWithZeros(byte[][] plain, int batchLength) {

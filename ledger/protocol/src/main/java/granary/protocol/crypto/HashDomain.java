@@ -5,6 +5,9 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.NoSuchProviderException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes SHA-256 with domain separation, with one tag for each kind of value. The tag is hashed first, so that no
@@ -71,10 +74,9 @@ public enum HashDomain {
 
     /** Hashes inputs of one length that lie back to back, and lays their hashes back to back in another array. */
     public void hashEach(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        if (lanesApproved && Sha256Lanes.fits(length)) {
-            hashInLanes(count, source, offset, length, target, targetOffset);
-        } else {
-            hashOneByOne(count, source, offset, length, target, targetOffset);
+        Row row = row(count, target, targetOffset);
+        for (int i = 0; i < count; i++) {
+            row.add(source, offset + i * length, length);
         }
     }
 
@@ -83,50 +85,57 @@ public enum HashDomain {
      * {@code starts[i]} to {@code starts[i + 1]}, and its hash becomes the {@code i}th of the target.
      */
     public void hashEach(byte[] source, int[] starts, int first, int end, byte[] target) {
-        if (lanesApproved) {
-            hashInLanes(source, starts, first, end, target);
-        } else {
-            hashOneByOne(source, starts, first, end, target);
+        Row row = row(end - first, target, first * Hash.BYTES);
+        for (int i = first; i < end; i++) {
+            row.add(source, starts[i], starts[i + 1] - starts[i]);
         }
+    }
+
+    public List<Hash> hashEach(List<byte[]> inputs) {
+        var hashes = new byte[inputs.size() * Hash.BYTES];
+        Row row = row(inputs.size(), hashes, 0);
+        inputs.forEach(input -> row.add(input, 0, input.length));
+        return IntStream.range(0, inputs.size())
+                .mapToObj(i -> Hash.at(hashes, i * Hash.BYTES))
+                .toList();
+    }
+
+    /** Begins to hash exactly so many inputs, wherever they lie. Inputs of similar lengths are the cheapest. */
+    public Row row(int count, byte[] target, int targetOffset) {
+        return new Row(count, target, targetOffset, lanesApproved);
     }
 
     static void approveLanes() {
         lanesApproved = true;
     }
 
-    void hashOneByOne(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        for (int i = 0; i < count; i++) {
-            hashInto(source, offset + i * length, length, target, targetOffset + i * Hash.BYTES);
-        }
-    }
+    /**
+     * Lays the hashes of its inputs back to back. They are there once the last input has been added, and until then no
+     * input may change. A thread fills one row at a time.
+     */
+    public final class Row {
+        private final byte[] target;
+        private final @Nullable Sha256Lanes lanes;
+        private int targetOffset;
+        private int leftForLanes;
 
-    /** A vector costs the same however few of its lanes are used, so a short tail is left to the JDK. */
-    void hashInLanes(int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        Sha256Lanes lanes = Sha256Lanes.OF_THREAD.get();
-        for (int done = 0; done < count; done += Sha256Lanes.LANES) {
-            int some = Math.min(Sha256Lanes.LANES, count - done);
-            if (2 * some > Sha256Lanes.LANES) {
-                lanes.hash(tag, some, source, offset + done * length, length, target, targetOffset + done * Hash.BYTES);
-            } else {
-                hashOneByOne(some, source, offset + done * length, length, target, targetOffset + done * Hash.BYTES);
+        Row(int count, byte[] target, int targetOffset, boolean inLanes) {
+            this.target = target;
+            this.targetOffset = targetOffset;
+            leftForLanes = inLanes ? Sha256Lanes.worthwhile(count) : 0;
+            lanes = leftForLanes > 0 ? Sha256Lanes.empty() : null;
+        }
+
+        public void add(byte[] source, int offset, int length) {
+            if (lanes == null || leftForLanes == 0) {
+                hashInto(source, offset, length, target, targetOffset);
+                targetOffset += Hash.BYTES;
+                return;
             }
-        }
-    }
-
-    void hashOneByOne(byte[] source, int[] starts, int first, int end, byte[] target) {
-        for (int i = first; i < end; i++) {
-            hashInto(source, starts[i], starts[i + 1] - starts[i], target, i * Hash.BYTES);
-        }
-    }
-
-    void hashInLanes(byte[] source, int[] starts, int first, int end, byte[] target) {
-        Sha256Lanes lanes = Sha256Lanes.OF_THREAD.get();
-        for (int done = first; done < end; done += Sha256Lanes.LANES) {
-            int some = Math.min(Sha256Lanes.LANES, end - done);
-            if (2 * some > Sha256Lanes.LANES && Sha256Lanes.allFit(starts, done, some)) {
-                lanes.hash(tag, source, starts, done, some, target);
-            } else {
-                hashOneByOne(source, starts, done, done + some, target);
+            int waiting = lanes.add(source, offset, length);
+            if (--leftForLanes == 0 || waiting == Sha256Lanes.LANES) {
+                lanes.hash(tag, target, targetOffset);
+                targetOffset += waiting * Hash.BYTES;
             }
         }
     }

@@ -11,15 +11,11 @@ import java.util.SplittableRandom;
  * changes no hash.
  */
 public final class HashWarmUpWorkload {
-    /** The lengths of a result, a pair of nodes, an account and an entry. */
-    private static final int[] LENGTHS = {57, 64, 82, 169};
+    /** The lengths of a result, a pair of nodes, an account, an entry and a piece. */
+    private static final int[] LENGTHS = {57, 64, 82, 169, 1200};
 
     /** These counts leave a last vector that is nearly empty, and one that is nearly full. */
     private static final int[] COUNTS = {33, 47};
-
-    private interface Way {
-        void hash(int count, byte[] source, int offset, int length, byte[] target, int targetOffset);
-    }
 
     private final byte[] inputs = new byte[8192];
 
@@ -33,11 +29,11 @@ public final class HashWarmUpWorkload {
     }
 
     public byte[] hashOneByOne() {
-        return hashAll(HashDomain.INNER_NODE::hashOneByOne);
+        return hashAll(false);
     }
 
     public byte[] hashTogether() {
-        return hashAll(HashDomain.INNER_NODE::hashInLanes);
+        return hashAll(true);
     }
 
     /** Lets {@link HashDomain#hashEach} use the lanes, if they agree with the JDK now that they are compiled. */
@@ -48,12 +44,15 @@ public final class HashWarmUpWorkload {
         HashDomain.approveLanes();
     }
 
-    private byte[] hashAll(Way way) {
+    private byte[] hashAll(boolean inLanes) {
         var hashes = new byte[LENGTHS.length * Arrays.stream(COUNTS).sum() * Hash.BYTES];
         int offset = 0;
         for (int length : LENGTHS) {
             for (int count : COUNTS) {
-                way.hash(count, inputs, 0, length, hashes, offset);
+                HashDomain.Row row = HashDomain.INNER_NODE.new Row(count, hashes, offset, inLanes);
+                for (int i = 0; i < count; i++) {
+                    row.add(inputs, i, length);
+                }
                 offset += count * Hash.BYTES;
             }
         }

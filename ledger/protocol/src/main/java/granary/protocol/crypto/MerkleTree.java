@@ -16,13 +16,25 @@ public final class MerkleTree {
         Hash[] level = leaves.toArray(Hash[]::new);
         levels.add(level);
         while (level.length > 1) {
-            var above = new Hash[(level.length + 1) / 2];
-            for (int i = 0; i < above.length; i++) {
-                above[i] = 2 * i + 1 < level.length ? join(level[2 * i], level[2 * i + 1]) : level[2 * i];
-            }
+            Hash[] above = above(level);
             levels.add(above);
             level = above;
         }
+    }
+
+    private static Hash[] above(Hash[] level) {
+        var nodes = new byte[level.length * Hash.BYTES];
+        for (int i = 0; i < level.length; i++) {
+            level[i].copyTo(nodes, i * Hash.BYTES);
+        }
+        int pairs = level.length / 2;
+        var joined = new byte[pairs * Hash.BYTES];
+        HashDomain.INNER_NODE.hashEach(pairs, nodes, 0, 2 * Hash.BYTES, joined, 0);
+        var above = new Hash[level.length - pairs];
+        for (int i = 0; i < above.length; i++) {
+            above[i] = i < pairs ? Hash.at(joined, i * Hash.BYTES) : level[2 * i];
+        }
+        return above;
     }
 
     public static Hash join(Hash left, Hash right) {

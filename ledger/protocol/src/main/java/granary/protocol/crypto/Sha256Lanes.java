@@ -1,6 +1,7 @@
 package granary.protocol.crypto;
 
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.REVERSE_BYTES;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
@@ -12,6 +13,7 @@ import java.math.BigInteger;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -23,120 +25,126 @@ final class Sha256Lanes {
     private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
     static final int LANES = SPECIES.length();
 
-    static final ThreadLocal<Sha256Lanes> OF_THREAD = ThreadLocal.withInitial(Sha256Lanes::new);
+    private static final ThreadLocal<Sha256Lanes> OF_THREAD = ThreadLocal.withInitial(Sha256Lanes::new);
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int BLOCK_WORDS = 16;
     private static final int BLOCK_BYTES = BLOCK_WORDS * Integer.BYTES;
-    private static final int MESSAGE_BYTES = 5 * BLOCK_BYTES;
+
+    /** Inputs are copied this much at a time. An odd number of blocks keeps the lanes in different sets of the cache. */
+    private static final int WINDOW_BYTES = 17 * BLOCK_BYTES;
+
     private static final int STATE_WORDS = 8;
     private static final int ROUNDS = 64;
-    private static final int NOT_PADDED = -1;
-    private static final int[] FIRST_STATES = Arrays.stream(fractionsOfRoots(2, STATE_WORDS))
-            .flatMap(word -> IntStream.generate(() -> word).limit(LANES))
-            .toArray();
-    private static final int[] ROUND_CONSTANTS = fractionsOfRoots(3, ROUNDS);
+    private static final int[] FIRST_STATES = inEveryLane(fractionsOfRoots(2, STATE_WORDS));
+    private static final int[] ROUND_CONSTANTS = inEveryLane(fractionsOfRoots(3, ROUNDS));
+    private static final int[] INTERLEAVING =
+            IntStream.range(0, 2 * LANES).map(i -> i / 2 + i % 2 * LANES).toArray();
 
     /**
      * The kernels are called through handles that are not constants, so that each is compiled by itself. Inlined into a
      * caller they exceed the compiler's budget, and the vectors that it then leaves as objects make them several times
      * slower.
      */
-    private final MethodHandle[] kernels = {kernel("expand"), kernel("compress"), kernel("accumulate")};
+    private final MethodHandle[] kernels = {
+        kernel("load"), kernel("transpose"), kernel("compress"), kernel("accumulate")
+    };
 
+    private final byte[][] sources = new byte[LANES][];
+    private final int[] offsets = new int[LANES];
+    private final int[] lengths = new int[LANES];
+    private int count;
+
+    private final byte[] windows = new byte[WINDOW_BYTES * LANES];
+
+    /** Where each window's padding begins, if it holds a whole message. An input of the same length reuses that. */
+    private final int[] paddedEnds = new int[LANES];
+
+    private int blockInWindow;
     private final int[] working = new int[STATE_WORDS * LANES];
     private final int[] state = new int[STATE_WORDS * LANES];
-    private final int[] schedule = new int[ROUNDS * LANES];
+    private int[] schedule = new int[ROUNDS * LANES];
+    private int[] spare = new int[ROUNDS * LANES];
 
-    /** Tags and padding stay from one call to the next. */
-    private final byte[] messages = new byte[MESSAGE_BYTES * LANES];
+    /** Returns this thread's instance, with every lane free. */
+    static Sha256Lanes empty() {
+        Sha256Lanes lanes = OF_THREAD.get();
+        lanes.count = 0;
+        return lanes;
+    }
 
-    private byte paddedTag;
-    private int paddedLength = NOT_PADDED;
+    /** How many of so many inputs to hash in lanes. A vector costs the same however few of its lanes are used. */
+    static int worthwhile(int inputs) {
+        return 2 * (inputs % LANES) > LANES ? inputs : inputs - inputs % LANES;
+    }
 
-    /** As {@link HashDomain#hashEach(int, byte[], int, int, byte[], int)}, for at most {@link #LANES} inputs of a length that {@link #fits}. */
-    void hash(byte tag, int count, byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        if (tag != paddedTag || length != paddedLength) {
-            pad(tag, length);
-        }
-        for (int lane = 0; lane < count; lane++) {
-            System.arraycopy(source, offset + lane * length, messages, lane * MESSAGE_BYTES + 1, length);
-        }
-        System.arraycopy(FIRST_STATES, 0, state, 0, state.length);
-        for (int block = 0, end = withPadding(length); block < end; block += BLOCK_BYTES) {
-            load(block);
-            runKernels();
-        }
-        for (int lane = 0; lane < count; lane++) {
-            store(lane, target, targetOffset + lane * Hash.BYTES);
-        }
+    /** Puts an input in the next free lane, and returns how many lanes are in use. */
+    int add(byte[] source, int offset, int length) {
+        sources[count] = source;
+        offsets[count] = offset;
+        lengths[count] = length;
+        return ++count;
     }
 
     /**
-     * Hashes inputs of different lengths, which {@link #allFit}. Every lane runs for as long as the longest needs, and
-     * each hash is taken out after its own last block.
+     * Hashes the added inputs, lays their hashes back to back, and frees the lanes. Every lane runs for as long as the
+     * longest needs, and each hash is taken out after its own last block.
      */
-    void hash(byte tag, byte[] source, int[] starts, int first, int count, byte[] target) {
-        paddedLength = NOT_PADDED;
-        int end = 0;
+    void hash(byte tag, byte[] target, int targetOffset) {
+        int shortest = Integer.MAX_VALUE;
+        int longest = 0;
         for (int lane = 0; lane < count; lane++) {
-            int length = lengthOf(starts, first + lane);
-            pad(lane, tag, length);
-            System.arraycopy(source, starts[first + lane], messages, lane * MESSAGE_BYTES + 1, length);
-            end = Math.max(end, withPadding(length));
+            shortest = Math.min(shortest, withPadding(lengths[lane]));
+            longest = Math.max(longest, withPadding(lengths[lane]));
         }
+        int used = count;
+        count = 0;
         System.arraycopy(FIRST_STATES, 0, state, 0, state.length);
-        for (int block = 0; block < end; block += BLOCK_BYTES) {
-            load(block);
+        for (int block = 0; block < longest; block += BLOCK_BYTES) {
+            blockInWindow = block % WINDOW_BYTES;
+            for (int lane = 0; blockInWindow == 0 && lane < used; lane++) {
+                fillWindow(lane, tag, block);
+            }
             runKernels();
-            for (int lane = 0; lane < count; lane++) {
-                if (withPadding(lengthOf(starts, first + lane)) == block + BLOCK_BYTES) {
-                    store(lane, target, (first + lane) * Hash.BYTES);
+            for (int lane = 0; block + BLOCK_BYTES >= shortest && lane < used; lane++) {
+                if (withPadding(lengths[lane]) == block + BLOCK_BYTES) {
+                    store(lane, target, targetOffset + lane * Hash.BYTES);
                 }
             }
         }
-    }
-
-    static boolean allFit(int[] starts, int first, int count) {
-        for (int index = first; index < first + count; index++) {
-            if (!fits(lengthOf(starts, index))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /**
-     * Whether an input, with its tag and padding, takes two to five blocks. Everything that the ledger hashes in bulk
-     * is of that size.
-     */
-    static boolean fits(int length) {
-        return withPadding(length) > BLOCK_BYTES && withPadding(length) <= MESSAGE_BYTES;
+        Arrays.fill(sources, null);
     }
 
     private static int withPadding(int length) {
-        return Math.ceilDiv(1 + length + 1 + Long.BYTES, BLOCK_BYTES) * BLOCK_BYTES;
+        return (1 + length + 1 + Long.BYTES + BLOCK_BYTES - 1) & -BLOCK_BYTES;
     }
 
-    private void pad(byte tag, int length) {
-        for (int lane = 0; lane < LANES; lane++) {
-            pad(lane, tag, length);
+    /** A message is the tag, the input and the padding. This copies the part of it that begins at {@code from}. */
+    private void fillWindow(int lane, byte tag, int from) {
+        int origin = lane * WINDOW_BYTES - from;
+        int inputEnd = 1 + lengths[lane];
+        int messageEnd = withPadding(lengths[lane]);
+        int to = Math.min(from + WINDOW_BYTES, messageEnd);
+        boolean padded = paddedEnds[lane] == inputEnd;
+        paddedEnds[lane] = messageEnd <= WINDOW_BYTES ? inputEnd : 0;
+        int at = from;
+        if (at == 0) {
+            windows[origin + at++] = tag;
         }
-        paddedTag = tag;
-        paddedLength = length;
-    }
-
-    private void pad(int lane, byte tag, int length) {
-        int start = lane * MESSAGE_BYTES;
-        int lengthField = start + withPadding(length) - Long.BYTES;
-        messages[start] = tag;
-        messages[start + 1 + length] = (byte) 0x80;
-        Arrays.fill(messages, start + 1 + length + 1, lengthField, (byte) 0);
-        LONGS.set(messages, lengthField, (1L + length) * Byte.SIZE);
-    }
-
-    private static int lengthOf(int[] starts, int index) {
-        return starts[index + 1] - starts[index];
+        if (at < inputEnd) {
+            int end = Math.min(inputEnd, to);
+            System.arraycopy(sources[lane], offsets[lane] + at - 1, windows, origin + at, end - at);
+            at = end;
+        }
+        if (at < to && !padded) {
+            Arrays.fill(windows, origin + at, origin + to, (byte) 0);
+            if (at == inputEnd) {
+                windows[origin + at] = (byte) 0x80;
+            }
+            if (to == messageEnd) {
+                LONGS.set(windows, origin + to - Long.BYTES, (long) inputEnd * Byte.SIZE);
+            }
+        }
     }
 
     private void store(int lane, byte[] target, int targetOffset) {
@@ -144,16 +152,6 @@ final class Sha256Lanes {
             long pair =
                     (long) state[word * LANES + lane] << 32 | Integer.toUnsignedLong(state[(word + 1) * LANES + lane]);
             LONGS.set(target, targetOffset + word * Integer.BYTES, pair);
-        }
-    }
-
-    private void load(int blockOffset) {
-        for (int lane = 0; lane < LANES; lane++) {
-            for (int word = 0; word < BLOCK_WORDS; word += 2) {
-                long pair = (long) LONGS.get(messages, lane * MESSAGE_BYTES + blockOffset + word * Integer.BYTES);
-                schedule[word * LANES + lane] = (int) (pair >>> 32);
-                schedule[(word + 1) * LANES + lane] = (int) pair;
-            }
         }
     }
 
@@ -167,20 +165,37 @@ final class Sha256Lanes {
         }
     }
 
-    void expand() {
-        for (int t = BLOCK_WORDS; t < ROUNDS; t++) {
-            IntVector far = at(schedule, t - 15);
-            IntVector near = at(schedule, t - 2);
-            IntVector sigma0 = xor(far.lanewise(ROR, 7), far.lanewise(ROR, 18), far.lanewise(LSHR, 3));
-            IntVector sigma1 = xor(near.lanewise(ROR, 17), near.lanewise(ROR, 19), near.lanewise(LSHR, 10));
-            sigma0.add(at(schedule, t - 16))
-                    .add(at(schedule, t - 7))
-                    .add(sigma1)
-                    .intoArray(schedule, t * LANES);
+    /** Reads each lane's block as words, one lane after another. */
+    void load() {
+        for (int word = 0; word < BLOCK_WORDS * LANES; word += LANES) {
+            int offset = word / BLOCK_WORDS * WINDOW_BYTES + blockInWindow + word % BLOCK_WORDS * Integer.BYTES;
+            ByteVector.fromArray(ByteVector.SPECIES_PREFERRED, windows, offset)
+                    .reinterpretAsInts()
+                    .lanewise(REVERSE_BYTES)
+                    .intoArray(schedule, word);
         }
     }
 
+    /** Each perfect shuffle of the words moves one bit of the lane's number from the top of an index to its bottom. */
+    void transpose() {
+        IntVector low = at(INTERLEAVING, 0);
+        IntVector high = at(INTERLEAVING, 1);
+        for (int lanes = 1; lanes < LANES; lanes *= 2) {
+            int[] shuffled = spare;
+            for (int row = 0; row < BLOCK_WORDS / 2; row++) {
+                IntVector first = at(schedule, row);
+                IntVector second = at(schedule, row + BLOCK_WORDS / 2);
+                low.selectFrom(first, second).intoArray(shuffled, 2 * row * LANES);
+                high.selectFrom(first, second).intoArray(shuffled, (2 * row + 1) * LANES);
+            }
+            spare = schedule;
+            schedule = shuffled;
+        }
+    }
+
+    /** The schedule is extended between the rounds, where it fills the time that each waits for the last. */
     void compress() {
+        int[] words = schedule;
         IntVector a = at(state, 0);
         IntVector b = at(state, 1);
         IntVector c = at(state, 2);
@@ -190,12 +205,20 @@ final class Sha256Lanes {
         IntVector g = at(state, 6);
         IntVector h = at(state, 7);
         for (int t = 0; t < ROUNDS; t++) {
+            IntVector word = at(words, t);
+            if (t < ROUNDS - BLOCK_WORDS) {
+                IntVector far = at(words, t + 1);
+                IntVector near = at(words, t + 14);
+                IntVector sigma0 = xor(far.lanewise(ROR, 7), far.lanewise(ROR, 18), far.lanewise(LSHR, 3));
+                IntVector sigma1 = xor(near.lanewise(ROR, 17), near.lanewise(ROR, 19), near.lanewise(LSHR, 10));
+                word.add(at(words, t + 9)).add(sigma0).add(sigma1).intoArray(words, (t + BLOCK_WORDS) * LANES);
+            }
             IntVector choice = f.lanewise(XOR, g).and(e).lanewise(XOR, g);
             IntVector majority = a.and(b).or(c.and(a.or(b)));
             IntVector sum0 = xor(a.lanewise(ROR, 2), a.lanewise(ROR, 13), a.lanewise(ROR, 22));
             IntVector sum1 = xor(e.lanewise(ROR, 6), e.lanewise(ROR, 11), e.lanewise(ROR, 25));
             IntVector mixed =
-                    at(schedule, t).add(ROUND_CONSTANTS[t]).add(h).add(choice).add(sum1);
+                    word.add(at(ROUND_CONSTANTS, t)).add(h).add(choice).add(sum1);
             h = g;
             g = f;
             f = e;
@@ -219,6 +242,12 @@ final class Sha256Lanes {
         for (int word = 0; word < STATE_WORDS; word++) {
             at(state, word).add(at(working, word)).intoArray(state, word * LANES);
         }
+    }
+
+    private static int[] inEveryLane(int[] words) {
+        return IntStream.range(0, words.length * LANES)
+                .map(i -> words[i / LANES])
+                .toArray();
     }
 
     private static MethodHandle kernel(String name) {

@@ -4,9 +4,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A matrix over GF(2^8), prepared for multiplying whole pieces. It is immutable.
+ * A matrix over GF(2^8), prepared for multiplying whole pieces. It is thread-safe.
  *
  * <p>Read bit by bit, a row of coefficients is eight subsets of the inputs, and the output is {@code (sum7 * x +
  * sum6) * x + ... + sum0}, where each sum is the exclusive or of one subset. Every subset of every five inputs is
@@ -26,6 +28,9 @@ final class CodingMatrix {
     /** By row, bit and group: the group's inputs whose coefficient in that row has that bit. */
     private final int[][][] subsets;
 
+    /** Sums that a call has finished with. Fresh ones would have to be cleared, and are not in the cache. */
+    private final AtomicReference<long @Nullable [][][]> spareSums = new AtomicReference<>();
+
     CodingMatrix(int[][] rows, int inputCount) {
         this.inputCount = inputCount;
         this.groupCount = Math.max(GROUPS_PER_PASS, Math.ceilDiv(inputCount, INPUTS_PER_GROUP));
@@ -42,48 +47,43 @@ final class CodingMatrix {
 
     /** Returns one new piece for each row. The inputs must be of equal length. */
     byte[][] times(byte[][] inputs) {
-        byte[][] outputs = new byte[subsets.length][inputs[0].length];
-        times(inputs, (row, offset, slice, length) -> System.arraycopy(slice, 0, outputs[row], offset, length));
+        int pieceBytes = inputs[0].length;
+        byte[][] outputs = new byte[subsets.length][pieceBytes];
+        if (pieceBytes == 0 || subsets.length == 0) {
+            return outputs;
+        }
+        int pieceWords = Math.ceilDiv(pieceBytes, Long.BYTES);
+        int words = Math.ceilDiv(pieceWords, Math.ceilDiv(pieceWords, MAX_SLICE_WORDS));
+        long[][][] kept = spareSums.getAndSet(null);
+        long[][][] sums = kept == null ? emptySums() : kept;
+        long[] slice = new long[words];
+        for (int offset = 0; offset < pieceBytes; offset += words * Long.BYTES) {
+            sumAllSubsets(inputs, offset, sums, words);
+            for (int row = 0; row < subsets.length; row++) {
+                evaluate(subsets[row], sums, slice);
+                store(slice, outputs[row], offset);
+            }
+        }
+        spareSums.set(sums);
         return outputs;
     }
 
-    /** Computes the same product, for a caller that needs each slice of the outputs only once. */
-    void times(byte[][] inputs, SliceConsumer outputs) {
-        int pieceBytes = inputs[0].length;
-        if (pieceBytes == 0 || subsets.length == 0) {
-            return;
-        }
-        int pieceWords = Math.ceilDiv(pieceBytes, Long.BYTES);
-        int sliceWords = Math.ceilDiv(pieceWords, Math.ceilDiv(pieceWords, MAX_SLICE_WORDS));
-        long[][][] sums = emptySums(sliceWords);
-        long[] slice = new long[sliceWords];
-        byte[] sliceBytes = new byte[sliceWords * Long.BYTES];
-        for (int offset = 0; offset < pieceBytes; offset += sliceBytes.length) {
-            sumAllSubsets(inputs, offset, sums);
-            for (int row = 0; row < subsets.length; row++) {
-                evaluate(subsets[row], sums, slice);
-                wordsOf(sliceBytes, 0, sliceBytes.length).put(slice);
-                outputs.take(row, offset, sliceBytes, Math.min(sliceBytes.length, pieceBytes - offset));
-            }
-        }
-    }
-
-    private long[][][] emptySums(int sliceWords) {
+    private long[][][] emptySums() {
         long[][][] sums = new long[groupCount][][];
         for (int group = 0; group < groupCount; group++) {
             int members = Math.clamp(inputCount - group * (long) INPUTS_PER_GROUP, 0, INPUTS_PER_GROUP);
-            sums[group] = new long[1 << members][sliceWords];
+            sums[group] = new long[1 << members][MAX_SLICE_WORDS];
         }
         return sums;
     }
 
-    private void sumAllSubsets(byte[][] inputs, int offset, long[][][] sums) {
+    private void sumAllSubsets(byte[][] inputs, int offset, long[][][] sums, int words) {
         for (int input = 0; input < inputCount; input++) {
             long[][] group = sums[input / INPUTS_PER_GROUP];
             int alone = 1 << (input % INPUTS_PER_GROUP);
-            load(inputs[input], offset, group[alone]);
+            load(inputs[input], offset, group[alone], words);
             for (int earlier = 1; earlier < alone; earlier++) {
-                add(group[alone], group[earlier], group[alone | earlier]);
+                add(group[alone], group[earlier], group[alone | earlier], words);
             }
         }
     }
@@ -94,7 +94,7 @@ final class CodingMatrix {
             int[] subset = row[bit];
             timesXAndAdd(slice, sums[0][subset[0]], sums[1][subset[1]], sums[2][subset[2]], sums[3][subset[3]]);
             for (int group = GROUPS_PER_PASS; group < groupCount; group++) {
-                add(slice, sums[group][subset[group]], slice);
+                add(slice, sums[group][subset[group]], slice, slice.length);
             }
         }
     }
@@ -105,15 +105,24 @@ final class CodingMatrix {
         }
     }
 
-    private static void add(long[] left, long[] right, long[] sum) {
-        for (int i = 0; i < sum.length; i++) {
+    private static void add(long[] left, long[] right, long[] sum, int words) {
+        for (int i = 0; i < words; i++) {
             sum[i] = left[i] ^ right[i];
         }
     }
 
-    /** Past the piece's end the slice keeps old bytes. They never mix with their neighbours, and are never handed out. */
-    private static void load(byte[] piece, int offset, long[] slice) {
+    private static void store(long[] slice, byte[] piece, int offset) {
         int bytes = Math.min(piece.length - offset, slice.length * Long.BYTES);
+        int words = bytes / Long.BYTES;
+        wordsOf(piece, offset, bytes).put(slice, 0, words);
+        for (int i = words * Long.BYTES; i < bytes; i++) {
+            piece[offset + i] = (byte) (slice[words] >>> (i % Long.BYTES * Byte.SIZE));
+        }
+    }
+
+    /** Past the piece's end the slice keeps old bytes. They never mix with their neighbours, and are never handed out. */
+    private static void load(byte[] piece, int offset, long[] slice, int sliceWords) {
+        int bytes = Math.min(piece.length - offset, sliceWords * Long.BYTES);
         int words = bytes / Long.BYTES;
         wordsOf(piece, offset, bytes).get(slice, 0, words);
         for (int i = bytes - 1; i >= words * Long.BYTES; i--) {

@@ -48,11 +48,9 @@ public final class ReedSolomon {
         return pieces;
     }
 
-    /**
-     * Encodes the data pieces, and hands out the parity pieces under their own numbers without ever holding them whole.
-     */
-    public void encodeParity(byte[][] plain, SliceConsumer pieces) {
-        parity.times(plain, (row, offset, slice, length) -> pieces.take(dataPieces + row, offset, slice, length));
+    /** Returns the pieces that follow these data pieces. */
+    public byte[][] parityOf(byte[][] plain) {
+        return parity.times(plain);
     }
 
     /**

@@ -2,21 +2,18 @@ package granary.protocol.crypto;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.state.Entry;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 class Sha256LanesTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void agreesWithTheJdkAtEveryLengthThatFits() {
-        int[] lengths = IntStream.range(0, 400).filter(Sha256Lanes::fits).toArray();
-
-        assertThat(lengths).hasSize(256).contains(57, 64, 82, Entry.MIN_BYTES, Entry.MAX_BYTES);
-        for (int length : lengths) {
-            assertAgrees(Sha256Lanes.LANES, length);
+    void agreesWithTheJdkAtEveryLengthOfThreeWindows() {
+        for (int length = 0; length < 2300; length++) {
+            int same = length;
+            assertAgrees(Sha256Lanes.LANES, () -> same);
         }
     }
 
@@ -24,45 +21,38 @@ class Sha256LanesTest {
     @Test
     void agreesWithTheJdkAtEveryCount() {
         for (int round = 0; round < 5000; round++) {
-            assertAgrees(round % 70, 55 + random.nextInt(128));
+            int length = random.nextInt(200);
+            assertAgrees(round % 70, () -> length);
         }
     }
 
-    /** A few inputs are too long or too short for the lanes, and inputs of one length come between the rounds. */
     @Test
     void agreesWithTheJdkWhenLengthsDiffer() {
         for (int round = 0; round < 3000; round++) {
-            var starts = new int[1 + round % 70];
-            for (int index = 1; index < starts.length; index++) {
-                starts[index] =
-                        starts[index - 1] + (random.nextInt(100) == 0 ? random.nextInt(400) : random.nextInt(55, 311));
-            }
-            int end = starts.length - 1;
-            int first = Math.min(end, random.nextInt(3));
-            var source = new byte[starts[end]];
-            random.nextBytes(source);
-            var expected = new byte[end * Hash.BYTES];
-            var actual = new byte[expected.length];
-
-            HashDomain.ENTRY.hashOneByOne(source, starts, first, end, expected);
-            HashDomain.ENTRY.hashInLanes(source, starts, first, end, actual);
-
-            assertThat(actual).isEqualTo(expected);
-            assertAgrees(Sha256Lanes.LANES, 64);
+            assertAgrees(round % 70, () -> random.nextInt(random.nextInt(100) == 0 ? 4000 : 400));
         }
     }
 
-    /** The inputs end where their array does, so reading past them would throw. */
-    private void assertAgrees(int count, int length) {
+    @Test
+    void anAbandonedRowLeavesNothingBehind() {
+        HashDomain.LEAF.new Row(64, new byte[64 * Hash.BYTES], 0, true).add(new byte[9], 0, 9);
+
+        assertAgrees(Sha256Lanes.LANES, () -> 64);
+    }
+
+    /** Each input ends where its array does, so reading past it would throw. */
+    private void assertAgrees(int count, IntSupplier lengths) {
         HashDomain domain = HashDomain.values()[random.nextInt(HashDomain.values().length)];
-        int offset = random.nextInt(3);
-        var source = new byte[offset + count * length];
-        random.nextBytes(source);
         var expected = new byte[count * Hash.BYTES + 2];
         var actual = new byte[expected.length];
-
-        domain.hashOneByOne(count, source, offset, length, expected, 1);
-        domain.hashInLanes(count, source, offset, length, actual, 1);
+        HashDomain.Row row = domain.new Row(count, actual, 1, true);
+        for (int i = 0; i < count; i++) {
+            int offset = random.nextInt(3);
+            var source = new byte[offset + lengths.getAsInt()];
+            random.nextBytes(source);
+            domain.hash(source, offset, source.length - offset).copyTo(expected, 1 + i * Hash.BYTES);
+            row.add(source, offset, source.length - offset);
+        }
 
         assertThat(actual).isEqualTo(expected);
     }
