@@ -31,7 +31,7 @@ import granary.client.submit.RetryingSender;
 import granary.client.submit.SendWindow;
 import granary.client.submit.TransactionOutbox;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -98,9 +98,9 @@ public final class ClientMachine implements Machine {
 
     /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
-        Genesis genesis = verifier.genesis();
+        Epoch epoch = verifier.epoch();
         this.host = host;
-        networkTag = TransactionBody.networkTag(genesis);
+        networkTag = TransactionBody.networkTag(epoch);
         peerHealth = new PeerHealth(host);
         ledger = new LedgerClock(host.clock());
         clockCheck = new ClockCheck(host.clock());
@@ -108,16 +108,15 @@ public final class ClientMachine implements Machine {
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
         watches = new WatchCounter(host.network());
         var watching = new Host(host.clock(), watches, host.workers(), host.monitor(), host.random());
-        receiptWatcher =
-                new ReceiptWatcher(watching, genesis, member, new ExecutorSelector(genesis, member, peerHealth));
-        var window = new SendWindow(genesis, member, host.clock());
-        outbox = new TransactionOutbox(genesis.timing(), host.clock(), window, sender, receiptWatcher);
+        receiptWatcher = new ReceiptWatcher(watching, epoch, member, new ExecutorSelector(epoch, member, peerHealth));
+        var window = new SendWindow(epoch, member, host.clock());
+        outbox = new TransactionOutbox(epoch.timing(), host.clock(), window, sender, receiptWatcher);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
-        earlyTransactions = new EarlyTransactions(host.clock(), ledger, genesis.timing());
+        earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing());
         transactionWatcher = new TransactionWatcher(
                 watching,
-                genesis.timing(),
-                new ExecutorSelector(genesis, member, peerHealth),
+                epoch.timing(),
+                new ExecutorSelector(epoch, member, peerHealth),
                 earlyTransactions::nowMillis);
         watcherResolver =
                 new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, transactionWatcher);
@@ -128,14 +127,14 @@ public final class ClientMachine implements Machine {
                 peerHealth,
                 ledger,
                 floor,
-                new ExecutorSelector(genesis, member, peerHealth));
+                new ExecutorSelector(epoch, member, peerHealth));
         lookups = new RecordReader(reads);
-        indexers = new IndexerClient(genesis, member, host, peerHealth, 0);
-        keyLogServers = new IndexerClient(genesis, member, host, peerHealth, FIRST_KEY_LOG_REQUEST);
+        indexers = new IndexerClient(epoch, member, host, peerHealth, 0);
+        keyLogServers = new IndexerClient(epoch, member, host, peerHealth, FIRST_KEY_LOG_REQUEST);
         keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
         present = new PresentHeight(verifier, host, responseVerifier, peerHealth, floor);
-        refusals = new RefusalReader(genesis.execution(), host);
+        refusals = new RefusalReader(epoch.execution(), host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
     }
 

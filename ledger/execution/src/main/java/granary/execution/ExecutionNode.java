@@ -17,7 +17,7 @@ import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -94,8 +94,8 @@ public final class ExecutionNode implements NodeMachine {
         this.host = host;
         this.opening = opening;
         Verifier verifier = identity.verifier();
-        Genesis genesis = identity.genesis();
-        timing = genesis.timing();
+        Epoch epoch = identity.epoch();
+        timing = epoch.timing();
         var evidenceStore = new EvidenceStore(disk);
         var events = new Events();
         archive = new Archive(identity, host, disk);
@@ -120,14 +120,14 @@ public final class ExecutionNode implements NodeMachine {
                 archive,
                 index,
                 tuning.snapshots().stallMillis(),
-                seed -> Ledger.open(genesis, opening, seed));
+                seed -> Ledger.open(epoch, opening, seed));
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
-        operators = new OperatorRequestHandler(genesis, host, archive, evidenceStore);
-        reports = new ExecutionReporter(genesis, host);
-        voidBatches = new VoidBatchReporter(genesis, host.network());
+        operators = new OperatorRequestHandler(epoch, host, archive, evidenceStore);
+        reports = new ExecutionReporter(epoch, host);
+        voidBatches = new VoidBatchReporter(epoch, host.network());
         replicaContext = new Replica.Context(
                 identity, host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
-        earlyWatches = new EarlyWatches(genesis);
+        earlyWatches = new EarlyWatches(epoch);
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
 

@@ -1,6 +1,6 @@
 package granary.execution;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.port.Host;
@@ -16,13 +16,13 @@ final class ExecutionReporter {
     /** Progress is reported after this much weight has run. It is a small part of the backpressure window. */
     private static final int NEWS_WEIGHT = 2048;
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Host host;
     private long reportedMillis;
     private int untoldWeight;
 
-    ExecutionReporter(Genesis genesis, Host host) {
-        this.genesis = genesis;
+    ExecutionReporter(Epoch epoch, Host host) {
+        this.epoch = epoch;
         this.host = host;
         reportedMillis = host.clock().steadyMillis() - REPEAT_MILLIS;
     }
@@ -47,6 +47,6 @@ final class ExecutionReporter {
     private void report(long height) {
         untoldWeight = 0;
         reportedMillis = host.clock().steadyMillis();
-        host.network().sendToAll(genesis.ordering().nodes(), new ExecutionMessage.Progress(height));
+        host.network().sendToAll(epoch.ordering().nodes(), new ExecutionMessage.Progress(height));
     }
 }

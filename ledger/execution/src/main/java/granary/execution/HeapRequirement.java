@@ -4,7 +4,7 @@ import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.keys.KeyWindow;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.log.KeyUse;
@@ -81,34 +81,34 @@ public record HeapRequirement(
     /** This covers the undo records that are being saved for a pinned height, and their copies in the write. */
     private static final long PINNED_RUN_BYTES = 96L << 20;
 
-    public static HeapRequirement of(Genesis genesis, ExecutionTuning tuning) {
-        long ids = BlockBudget.maxWeightWithin(genesis.capacity(), IdWindow.spanMillis(genesis.timing()))
+    public static HeapRequirement of(Epoch epoch, ExecutionTuning tuning) {
+        long ids = BlockBudget.maxWeightWithin(epoch.capacity(), IdWindow.spanMillis(epoch.timing()))
                 + tuning.checkpoints().mostUnindexedResults();
-        List<RecordLimits> limits = genesis.capacity().limits();
+        List<RecordLimits> limits = epoch.capacity().limits();
         return new HeapRequirement(
                 ids,
                 limits.stream().mapToLong(RecordLimits::accounts).sum(),
                 2 * limits.stream().mapToLong(RecordLimits::holds).sum(),
-                genesis.accounts().count() * LEAST_BYTES_PER_OPENING,
-                KeyWindow.mostBytes(genesis),
+                epoch.accounts().count() * LEAST_BYTES_PER_OPENING,
+                KeyWindow.mostBytes(epoch),
                 tuning.checkpoints().mostUnindexedResults(),
-                genesis.members().size(),
-                genesis.execution().size());
+                epoch.members().size(),
+                epoch.execution().size());
     }
 
     /** Assumes the tuning that a member's node runs with, and one key for each founding account. */
-    public static HeapRequirement of(Genesis genesis) {
-        return of(genesis, ExecutionTuning.STANDARD);
+    public static HeapRequirement of(Epoch epoch) {
+        return of(epoch, ExecutionTuning.STANDARD);
     }
 
     /** Uses the actual founding accounts. It never exceeds {@link #atMost}, since assets count with their members. */
-    public static HeapRequirement of(Genesis genesis, OpeningAccounts opening) {
-        return of(genesis).withOpening(Math.min(opening.packed().length(), atMost(genesis).openingBytes));
+    public static HeapRequirement of(Epoch epoch, OpeningAccounts opening) {
+        return of(epoch).withOpening(Math.min(opening.packed().length(), atMost(epoch).openingBytes));
     }
 
     /** Assumes the most keys for each founding account, for a caller that has not read their file. */
-    public static HeapRequirement atMost(Genesis genesis) {
-        return of(genesis).withOpening(genesis.accounts().count() * MOST_BYTES_PER_OPENING);
+    public static HeapRequirement atMost(Epoch epoch) {
+        return of(epoch).withOpening(epoch.accounts().count() * MOST_BYTES_PER_OPENING);
     }
 
     /** Returns the heap for the live ledger. A fifth is the collector's, for new objects and for room to move old ones. */

@@ -83,8 +83,8 @@ final class Replica {
         checkpointer = new Checkpointer(
                 node.archive, host, restored, node.tuning.checkpoints(), node.index::afterQueued, this::advance);
         clients = new ClientRequestHandler(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
-        indexServer = new IndexServer(node.identity.genesis(), host, node.index, ledger);
-        stateSyncServer = new StateSyncServer(node.identity.genesis(), host, node.archive, node.index, ledger);
+        indexServer = new IndexServer(node.identity.epoch(), host, node.index, ledger);
+        stateSyncServer = new StateSyncServer(node.identity.epoch(), host, node.archive, node.index, ledger);
         tipTracker = new TipTracker(node.chain.follower(), node.tuning.tipLagBlocks());
         node.reader.seek(height() + 1);
     }

@@ -4,7 +4,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.Suspension;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.ExecutionMessage.Voided;
@@ -26,12 +26,12 @@ final class VoidBatchReporter {
         }
     }
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Network network;
     private final Map<Principal, Proof> byLane = new LinkedHashMap<>();
 
-    VoidBatchReporter(Genesis genesis, Network network) {
-        this.genesis = genesis;
+    VoidBatchReporter(Epoch epoch, Network network) {
+        this.epoch = epoch;
         this.network = network;
     }
 
@@ -39,15 +39,15 @@ final class VoidBatchReporter {
     void report(Evidence.VoidBatch evidence, long tipMillis) {
         BatchHeader header = evidence.signedHeader().header();
         forgetEnded(tipMillis);
-        if (!Suspension.outlasts(header, tipMillis, genesis.timing())) {
+        if (!Suspension.outlasts(header, tipMillis, epoch.timing())) {
             return;
         }
         Proof proof = byLane.get(header.disperser());
-        if (proof == null || Suspension.supersedes(header, proof.header(), genesis.timing())) {
+        if (proof == null || Suspension.supersedes(header, proof.header(), epoch.timing())) {
             proof = new Proof(header.id(), evidence, new BitSet());
             byLane.put(header.disperser(), proof);
         }
-        network.sendToAll(genesis.storage().nodes(), new Voided(proof.evidence().signedHeader()));
+        network.sendToAll(epoch.storage().nodes(), new Voided(proof.evidence().signedHeader()));
     }
 
     void onRequest(NodeId holder, PieceRequest request) {
@@ -60,6 +60,6 @@ final class VoidBatchReporter {
     }
 
     void forgetEnded(long tipMillis) {
-        byLane.values().removeIf(proof -> !Suspension.outlasts(proof.header(), tipMillis, genesis.timing()));
+        byLane.values().removeIf(proof -> !Suspension.outlasts(proof.header(), tipMillis, epoch.timing()));
     }
 }

@@ -13,7 +13,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.serve.ChainServer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -49,7 +49,7 @@ public final class OrderingNode implements NodeMachine {
     public OrderingNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
         var deferring = new WriteCoalescingDisk(disk, host.clock());
-        var tree = BlockTree.on(deferring, identity.genesis());
+        var tree = BlockTree.on(deferring, identity.epoch());
         var evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
         chain = tree.chain();
@@ -64,8 +64,8 @@ public final class OrderingNode implements NodeMachine {
      * vote. An operator applies them after restoring a whole machine, whose vote mark is as old as its disk.
      * Fencing more than f nodes at once halts ordering.
      */
-    public static Writes forceFence(Genesis genesis, NodeId node) {
-        return VoteSigner.loss(genesis, node);
+    public static Writes forceFence(Epoch epoch, NodeId node) {
+        return VoteSigner.loss(epoch, node);
     }
 
     /** Adds a final block to a synthetic chain, in the form in which an orderer stores it. Nothing is checked. */

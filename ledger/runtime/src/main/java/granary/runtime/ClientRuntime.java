@@ -1,7 +1,7 @@
 package granary.runtime;
 
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -49,8 +49,8 @@ public final class ClientRuntime implements AutoCloseable {
      * @param clientKey the key that genesis pins for a member's clients
      */
     public <M extends Machine> HostedClient<M> host(
-            Genesis genesis, Signer clientKey, Predicate<NodeId> dialed, Function<Host, M> factory) {
-        var client = new HostedClient<M>(loops.next(), pools, genesis, clientKey, hooks);
+            Epoch epoch, Signer clientKey, Predicate<NodeId> dialed, Function<Host, M> factory) {
+        var client = new HostedClient<M>(loops.next(), pools, epoch, clientKey, hooks);
         clients.add(client);
         var _ = client.ended().whenComplete((_, _) -> clients.remove(client));
         client.begin(dialed, factory);

@@ -1,7 +1,7 @@
 package granary.runtime;
 
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -38,11 +38,11 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
     /** The machine itself, unless a hook has wrapped it. */
     private @Nullable Machine outermost;
 
-    HostedClient(EventLoop loop, WorkerPools pools, Genesis genesis, Signer clientKey, ClientHooks hooks) {
+    HostedClient(EventLoop loop, WorkerPools pools, Epoch epoch, Signer clientKey, ClientHooks hooks) {
         this.loop = loop;
         this.hooks = hooks;
         incarnation = new Incarnation(loop, pools, this::end);
-        links = new Links(loop, genesis, clientKey, pools.handshakes(), hooks.connections(), metrics, new Listener());
+        links = new Links(loop, epoch, clientKey, pools.handshakes(), hooks.connections(), metrics, new Listener());
     }
 
     /**

@@ -59,7 +59,7 @@ final class NodeDispatcher implements LinkListener {
         this.diskWaitMillis = diskWaitMillis;
         this.self = identity.self();
         this.metrics = metrics;
-        links = new Links(loop, identity.genesis(), identity.signer(), pools.handshakes(), hook, metrics, this);
+        links = new Links(loop, identity.epoch(), identity.signer(), pools.handshakes(), hook, metrics, this);
         peerPoll = new PeerStatusPoll(loop, links);
     }
 

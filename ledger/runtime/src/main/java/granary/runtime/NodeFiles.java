@@ -4,7 +4,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -34,9 +34,9 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
      * signature.
      */
     public NodeIdentity identity() {
-        Genesis genesis = GenesisFile.readAgreed(genesisFile);
+        Epoch epoch = GenesisFile.readAgreed(genesisFile);
         Signer signer = signer(keyFile);
-        return new NodeIdentity(holderOf(signer, genesis), signer, new Verifier(genesis, Ed25519.SCHEME));
+        return new NodeIdentity(holderOf(signer, epoch), signer, new Verifier(epoch, Ed25519.SCHEME));
     }
 
     /** An orderer's or executor's vote mark is beside its key, and has a folder of its own, so that the key's may be read-only. */
@@ -102,11 +102,11 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
     }
 
     /** Creates the data, and any vote mark, of a node that has never run. See {@link NodeHost#createData}. */
-    public void create(Genesis genesis, NodeId node) {
-        NodeHost.createData(genesis, node, dataDir);
+    public void create(Epoch epoch, NodeId node) {
+        NodeHost.createData(epoch, node, dataDir);
         if (node.layer() != Layer.STORAGE) {
             try {
-                VoteMarkFile.create(voteMarkOutsideData(node), genesis.network(), node);
+                VoteMarkFile.create(voteMarkOutsideData(node), epoch.network(), node);
             } catch (DiskFailedException e) {
                 throw new SetupException("cannot create " + node + ": " + e.getMessage(), e);
             }
@@ -117,13 +117,13 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
         return Ed25519.SCHEME.signer(KeyFile.read(keyFile));
     }
 
-    public static NodeId holderOf(Signer key, Genesis genesis) {
-        return genesis.nodes().stream()
-                .filter(node -> genesis.seat(node).key().equals(key.publicKey()))
+    public static NodeId holderOf(Signer key, Epoch epoch) {
+        return epoch.nodes().stream()
+                .filter(node -> epoch.seat(node).key().equals(key.publicKey()))
                 .findFirst()
                 .orElseThrow(() -> new SetupException(
                         "the key is no node's in the network '%s'. Use a node's key, and the genesis that names it"
-                                .formatted(genesis.name())));
+                                .formatted(epoch.name())));
     }
 
     /** Follows the links in as much of the path as exists. */

@@ -1,6 +1,6 @@
 package granary.runtime;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.port.Disk;
@@ -96,13 +96,13 @@ public final class NodeHost implements AutoCloseable {
      * Creates the data of a node that has never run. Calling this for one that has would hide the loss of its votes and
      * promises, so nothing that starts a node may call it.
      */
-    public static void createData(Genesis genesis, NodeId node, Path dataDir) {
+    public static void createData(Epoch epoch, NodeId node, Path dataDir) {
         try (DataFolder folder = hold(dataDir, node)) {
             if (!folder.isEmpty()) {
                 throw new SetupException("the data folder " + dataDir + " is not empty");
             }
             try (BlockingStore store = folder.open()) {
-                store.apply(List.of(DiskHeader.of(genesis, node)), true);
+                store.apply(List.of(DiskHeader.of(epoch, node)), true);
             }
         } catch (DiskFailedException e) {
             throw new SetupException("cannot create " + node + ": " + e.getMessage(), e);
@@ -131,7 +131,7 @@ public final class NodeHost implements AutoCloseable {
     }
 
     static InetSocketAddress addressInGenesis(NodeIdentity identity) {
-        Seat seat = identity.genesis().seat(identity.self());
+        Seat seat = identity.epoch().seat(identity.self());
         return new InetSocketAddress(seat.host(), seat.port());
     }
 
@@ -225,7 +225,7 @@ public final class NodeHost implements AutoCloseable {
         BlockingStore store = opener.apply(folder);
         try {
             if (hasDiskHeader(store::get)) {
-                DiskHeader.upgradeOf(store::get, identity.genesis(), identity.self())
+                DiskHeader.upgradeOf(store::get, identity.epoch(), identity.self())
                         .ifPresent(header -> {
                             store.apply(List.of(header), true);
                             LOG.info(
@@ -254,7 +254,7 @@ public final class NodeHost implements AutoCloseable {
 
     private boolean hasDiskHeader(DiskHeader.Lookup lookup) {
         try {
-            return DiskHeader.isOn(lookup, identity.genesis(), identity.self());
+            return DiskHeader.isOn(lookup, identity.epoch(), identity.self());
         } catch (IllegalStateException e) {
             throw new SetupException(folder + ": " + e.getMessage(), e);
         }

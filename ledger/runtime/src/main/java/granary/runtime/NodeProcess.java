@@ -37,7 +37,7 @@ public final class NodeProcess {
     public static InetSocketAddress usualOperatorAddress(NodeIdentity identity) {
         return new InetSocketAddress(
                 InetAddress.ofLiteral(OperatorHttpServer.LOOPBACK),
-                OperatorHttpServer.usualPort(identity.genesis().seat(identity.self())));
+                OperatorHttpServer.usualPort(identity.epoch().seat(identity.self())));
     }
 
     /** Runs until the process is told to stop. Throws a {@link SetupException} if the node cannot start. */

@@ -2,7 +2,7 @@ package granary.runtime;
 
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.Ancestors;
@@ -55,8 +55,8 @@ public final class OperatorClient implements AutoCloseable {
         this.requester = requester;
     }
 
-    public static OperatorClient connect(ClientRuntime runtime, Genesis genesis, Signer clientKey) {
-        return new OperatorClient(runtime.host(genesis, clientKey, _ -> true, RequestMachine::new));
+    public static OperatorClient connect(ClientRuntime runtime, Epoch epoch, Signer clientKey) {
+        return new OperatorClient(runtime.host(epoch, clientKey, _ -> true, RequestMachine::new));
     }
 
     public CompletableFuture<Status> status(NodeId node, Duration timeout) {

@@ -1,6 +1,6 @@
 package granary.runtime;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;
@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Writes to the database of a stopped node for an operator's command, after checking that the data is that node's. */
-public record StoppedNode(Genesis genesis, NodeId node, Path dataDir) {
+public record StoppedNode(Epoch epoch, NodeId node, Path dataDir) {
     /**
      * Applies the writes to the node's data, and syncs them. Throws a {@link SetupException}, having written nothing,
      * if the node is running or the folder does not hold its data: a mistyped path must not pass for success.
@@ -28,10 +28,10 @@ public record StoppedNode(Genesis genesis, NodeId node, Path dataDir) {
                 throw holdsNoData();
             }
             try (BlockingStore store = folder.open()) {
-                if (!DiskHeader.isOn(store::get, genesis, node)) {
+                if (!DiskHeader.isOn(store::get, epoch, node)) {
                     throw holdsNoData();
                 }
-                store.apply(List.of(DiskHeader.of(genesis, node), writes), true);
+                store.apply(List.of(DiskHeader.of(epoch, node), writes), true);
             }
         } catch (DiskFailedException | DiskDamagedException | UnreadableDataException | IllegalStateException e) {
             throw new SetupException("cannot change the data of " + node + ": " + e.getMessage(), e);

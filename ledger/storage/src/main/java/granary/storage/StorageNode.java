@@ -67,7 +67,7 @@ public final class StorageNode implements NodeMachine {
 
     public StorageNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
-        pieceStore = new PieceStore(identity.genesis(), disk);
+        pieceStore = new PieceStore(identity.epoch(), disk);
         var missing = new MissingPieces(disk);
         var cache = new PieceCache();
         var evidenceStore = new EvidenceStore(disk);
@@ -83,15 +83,15 @@ public final class StorageNode implements NodeMachine {
                 this::onMissing,
                 this::onFollowed,
                 this::abandonRepairs);
-        absence = new AbsenceDetector(identity.genesis(), host.clock(), retention::onAbsence);
-        quotas = new LaneQuotas(identity.genesis(), host.clock(), pieceStore);
+        absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
+        quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);
         voidBatches = new VoidBatchReports(identity, host, quotas);
         loneAcknowledgements = new LoneAcknowledgements(identity, host, pieceStore, readiness);
         acknowledger = new Acknowledger(identity, host, pieceStore, readiness, loneAcknowledgements);
-        sharers = new LaneSharers(host, identity.genesis().timing());
+        sharers = new LaneSharers(host, identity.epoch().timing());
         receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
         disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
-        server = new PieceServer(identity.genesis(), host, disk, cache);
+        server = new PieceServer(identity.epoch(), host, disk, cache);
         repairer = new PieceRepairer(
                 identity, host, missing, pieceStore.index(), readiness, evidenceStore, retention::review);
         scrubber = new PieceScrubber(identity, host, disk, pieceStore, retention::findAbsentPieces);

@@ -199,7 +199,7 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
      * even an unlikely claim is followed up.
      */
     private void askAllIfClosing(I query) {
-        Timing timing = verifier.genesis().timing();
+        Timing timing = verifier.epoch().timing();
         long ledgerMillis = ledger.estimateMillis();
         if (query.key().id().closesMillis(timing) <= ledgerMillis + timing.idSkewMillis()) {
             openQueries.askAll(query);

@@ -1,7 +1,7 @@
 package granary.client.peer;
 
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -20,18 +20,18 @@ public final class ExecutorSelector {
     private final int quorum;
     private int current;
 
-    public ExecutorSelector(Genesis genesis, int member, PeerHealth peerHealth) {
+    public ExecutorSelector(Epoch epoch, int member, PeerHealth peerHealth) {
         this.peerHealth = peerHealth;
-        order = order(genesis, member);
-        quorum = genesis.execution().quorum();
+        order = order(epoch, member);
+        quorum = epoch.execution().quorum();
     }
 
     /**
      * Lists a member's own executor, and then the others in long strides, since neighbours tend to fail together.
      * Members that share an executor take different strides.
      */
-    public static List<NodeId> order(Genesis genesis, int member) {
-        Committee executors = genesis.execution();
+    public static List<NodeId> order(Epoch epoch, int member) {
+        Committee executors = epoch.execution();
         int size = executors.size();
         int step = IntStream.iterate(executors.quorum() + member / size, next -> next + 1)
                 .filter(next ->

@@ -77,7 +77,7 @@ public final class FeedPageReader {
     /** Takes note of a verified record, if it is the book of a member. */
     public void observe(RecordProof proof) {
         if (proof.key() instanceof RecordKey.OfBook(int member)
-                && member < verifier.genesis().members().size()) {
+                && member < verifier.epoch().members().size()) {
             var seen = new Total(FeedPage.totalIn(proof), host.clock().steadyMillis());
             totals.merge(member, seen, (older, newer) -> newer.entries >= older.entries ? newer : older);
         }

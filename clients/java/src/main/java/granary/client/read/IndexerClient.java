@@ -2,7 +2,7 @@ package granary.client.read;
 
 import granary.client.peer.Backoff;
 import granary.client.peer.PeerHealth;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Clock;
@@ -85,11 +85,11 @@ public final class IndexerClient {
     private long nextNumber;
 
     /** @param firstNumber requests are numbered upwards from this, so that a client can have several of these */
-    public IndexerClient(Genesis genesis, int member, Host host, PeerHealth peerHealth, long firstNumber) {
+    public IndexerClient(Epoch epoch, int member, Host host, PeerHealth peerHealth, long firstNumber) {
         nextNumber = firstNumber;
         this.host = host;
         this.peerHealth = peerHealth;
-        choice = new IndexerSelector(genesis, member, host.clock(), peerHealth);
+        choice = new IndexerSelector(epoch, member, host.clock(), peerHealth);
     }
 
     <T> void ask(PageQuery<T> query, long timeoutMillis, Consumer<Optional<T>> answer) {

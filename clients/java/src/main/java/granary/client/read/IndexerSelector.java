@@ -3,7 +3,7 @@ package granary.client.read;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.LedgerClock;
 import granary.client.peer.PeerHealth;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Clock;
 import java.util.LinkedHashSet;
@@ -28,10 +28,10 @@ final class IndexerSelector {
     private final SequencedSet<NodeId> turns;
     private final Map<NodeId, Long> restingUntilMillis = new TreeMap<>();
 
-    IndexerSelector(Genesis genesis, int member, Clock clock, PeerHealth peerHealth) {
+    IndexerSelector(Epoch epoch, int member, Clock clock, PeerHealth peerHealth) {
         this.clock = clock;
         this.peerHealth = peerHealth;
-        turns = new LinkedHashSet<>(ExecutorSelector.order(genesis, member));
+        turns = new LinkedHashSet<>(ExecutorSelector.order(epoch, member));
     }
 
     boolean hasTriedAll(Set<NodeId> tried) {

@@ -76,7 +76,7 @@ public final class PresentHeight {
         this.checks = checks;
         this.peerHealth = peerHealth;
         this.floor = floor;
-        executors = verifier.genesis().execution();
+        executors = verifier.epoch().execution();
         owed = new long[executors.size()];
     }
 

@@ -156,7 +156,7 @@ public final class VerifiedReader {
         this.ledger = ledger;
         this.floor = floor;
         this.executors = executors;
-        owed = new OwedReplies(verifier.genesis().execution(), host.clock());
+        owed = new OwedReplies(verifier.epoch().execution(), host.clock());
     }
 
     /** The answer is empty if no executor proved one in time. */

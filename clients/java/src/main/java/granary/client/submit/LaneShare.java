@@ -1,6 +1,6 @@
 package granary.client.submit;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.port.Host;
@@ -17,10 +17,10 @@ final class LaneShare {
     private final long memoryMillis;
     private final Map<NodeId, Report> reports = new TreeMap<>();
 
-    LaneShare(Genesis genesis, Host host) {
+    LaneShare(Epoch epoch, Host host) {
         this.host = host;
-        storageFaults = genesis.storage().faults();
-        memoryMillis = LaneShared.memoryMillis(genesis.timing());
+        storageFaults = epoch.storage().faults();
+        memoryMillis = LaneShared.memoryMillis(epoch.timing());
     }
 
     void onReport(NodeId holder, LaneShared report) {

@@ -2,7 +2,7 @@ package granary.client.submit;
 
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.chain.BlockBudget;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.limit.TokenBucket;
@@ -56,8 +56,8 @@ public final class ReceiptWatcher {
     private final RepeatedWatches repeats;
     private long newestSavedParcel = -1;
 
-    public ReceiptWatcher(Host host, Genesis genesis, int member, ExecutorSelector executors) {
-        Timing timing = genesis.timing();
+    public ReceiptWatcher(Host host, Epoch epoch, int member, ExecutorSelector executors) {
+        Timing timing = epoch.timing();
         this.host = host;
         this.executors = executors;
         delayMillis = timing.delayMillis();
@@ -65,7 +65,7 @@ public final class ReceiptWatcher {
         // There is a sample for each parcel that can leave before the first one is found to be late.
         long burst = 2 + deadlineMillis / TransactionOutbox.LINGER_MILLIS;
         samples = new TokenBucket(SAMPLES_PER_SECOND, burst, host.clock().steadyMillis());
-        int perSecond = genesis.capacity().reservations().get(member);
+        int perSecond = epoch.capacity().reservations().get(member);
         repeats = new RepeatedWatches(
                 host, executors, deadlineMillis, BlockBudget.depthOf(perSecond) + perSecond * deadlineMillis / 1000);
     }

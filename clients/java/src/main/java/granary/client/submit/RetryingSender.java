@@ -131,12 +131,12 @@ public final class RetryingSender implements Disperser.Owner {
         this.peerHealth = peerHealth;
         this.ledger = ledger;
         this.invalid = invalid;
-        timing = verifier.genesis().timing();
-        storageFaults = verifier.genesis().storage().faults();
-        suspendedUntilMillis = new long[verifier.genesis().storage().size()];
+        timing = verifier.epoch().timing();
+        storageFaults = verifier.epoch().storage().faults();
+        suspendedUntilMillis = new long[verifier.epoch().storage().size()];
         Arrays.fill(suspendedUntilMillis, Long.MIN_VALUE);
-        shared = verifier.genesis().disperserOf(member);
-        share = new LaneShare(verifier.genesis(), host);
+        shared = verifier.epoch().disperserOf(member);
+        share = new LaneShare(verifier.epoch(), host);
         own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
     }
 

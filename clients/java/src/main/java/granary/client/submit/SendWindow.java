@@ -4,7 +4,7 @@ import granary.protocol.batch.BatchBytes;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
 
@@ -25,10 +25,10 @@ public final class SendWindow {
     private long answeredInPeriod;
     private long answeredBefore;
 
-    public SendWindow(Genesis genesis, int member, Clock clock) {
+    public SendWindow(Epoch epoch, int member, Clock clock) {
         this.clock = clock;
-        reserved = BlockBudget.depthOf(genesis.capacity().reservations().get(member));
-        periodMillis = genesis.timing().receiptDeadlineMillis();
+        reserved = BlockBudget.depthOf(epoch.capacity().reservations().get(member));
+        periodMillis = epoch.timing().receiptDeadlineMillis();
     }
 
     boolean isFull() {

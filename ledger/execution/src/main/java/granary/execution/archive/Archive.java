@@ -9,7 +9,7 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.limit.FairScheduler;
@@ -49,7 +49,7 @@ public final class Archive {
     private static final long TASK_COST_BYTES = 16 << 10;
 
     private final Disk disk;
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Host host;
     private final StoredBlocks blocks;
     private final IdIndex index;
@@ -66,12 +66,12 @@ public final class Archive {
     public Archive(NodeIdentity identity, Host host, Disk disk) {
         this.disk = disk;
         this.host = host;
-        genesis = identity.genesis();
-        if (!DiskHeader.isOn(disk, genesis, identity.self())) {
-            disk.write(DiskHeader.of(genesis, identity.self()), () -> {});
+        epoch = identity.epoch();
+        if (!DiskHeader.isOn(disk, epoch, identity.self())) {
+            disk.write(DiskHeader.of(epoch, identity.self()), () -> {});
         }
         blocks = new StoredBlocks(disk);
-        index = new IdIndex(genesis.timing(), indexSeed());
+        index = new IdIndex(epoch.timing(), indexSeed());
         members = new FairScheduler(host.clock(), MEMBERS_BYTES_PER_SECOND, MEMBER_BURST_BYTES, 1);
         gaps = ArchiveGaps.storedOn(disk);
         pinnedUndos = new PinnedUndos(disk);
@@ -114,7 +114,7 @@ public final class Archive {
     public BlockHeader checkpointBlock() {
         byte[] stored = disk.get(ArchiveTable.CHECKPOINT.key());
         return stored == null
-                ? BlockHeader.first(genesis)
+                ? BlockHeader.first(epoch)
                 : UnreadableDataException.decodeStored(stored, Checkpoint::read)
                         .head()
                         .header();
@@ -123,7 +123,7 @@ public final class Archive {
     /** Builds the ledger of the latest checkpoint, in the background. */
     public void restore(OpeningAccounts opening, Consumer<Restored> done) {
         var restorer =
-                new LedgerRestorer(disk, blocks, genesis, opening, host.random().nextLong());
+                new LedgerRestorer(disk, blocks, epoch, opening, host.random().nextLong());
         restorer.restore(host.workers(), restored -> {
             checkpointHeight = restored.ledger().head().height();
             resumeKeyLogs(restored.ledger().register().keyLogHeads());
@@ -222,7 +222,7 @@ public final class Archive {
         keyLogHeads.clear();
         heads.forEach(head -> keyLogHeads.put(head.key().number(), head));
         var writes = new Writes();
-        for (int member = 0; member < genesis.members().size(); member++) {
+        for (int member = 0; member < epoch.members().size(); member++) {
             for (KeyLog kind : KeyLog.ALL) {
                 var log = new RecordKey.OfKeyLog(member, kind);
                 keyLogs().deleteBeyond(writes, log, sizeOf(log));

@@ -7,7 +7,7 @@ import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.keys.KeyWindow;
 import granary.execution.ledger.register.LeafStore;
 import granary.execution.ledger.register.Register;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class LedgerRestorer {
     private final Disk disk;
     private final StoredBlocks blocks;
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final OpeningAccounts opening;
     private final long layoutSeed;
 
     private @Nullable Register register;
     private @Nullable IdWindow window;
 
-    LedgerRestorer(Disk disk, StoredBlocks blocks, Genesis genesis, OpeningAccounts opening, long layoutSeed) {
+    LedgerRestorer(Disk disk, StoredBlocks blocks, Epoch epoch, OpeningAccounts opening, long layoutSeed) {
         this.disk = disk;
         this.blocks = blocks;
-        this.genesis = genesis;
+        this.epoch = epoch;
         this.opening = opening;
         this.layoutSeed = layoutSeed;
     }
@@ -40,7 +40,7 @@ final class LedgerRestorer {
         byte[] stored = disk.get(ArchiveTable.CHECKPOINT.key());
         if (stored == null) {
             workers.runInBackground(
-                    () -> Ledger.open(genesis, opening, layoutSeed),
+                    () -> Ledger.open(epoch, opening, layoutSeed),
                     ledger -> done.accept(
                             new Archive.Restored(ledger, new Checkpoint(ledger.head(), null, CheckpointDeltas.NONE))));
             return;
@@ -61,7 +61,7 @@ final class LedgerRestorer {
         if (builtRegister != null && builtWindow != null) {
             workers.runInBackground(
                     () -> unlessMalformed(() -> new Ledger(
-                            genesis,
+                            epoch,
                             checkpoint.head(),
                             builtRegister,
                             builtWindow,
@@ -72,7 +72,7 @@ final class LedgerRestorer {
 
     private Register register(Checkpoint checkpoint) {
         CheckpointDeltas deltas = checkpoint.deltas();
-        LeafStore leaves = deltas.startAtGenesis() ? Register.openingLeaves(genesis, opening) : new LeafStore();
+        LeafStore leaves = deltas.startAtGenesis() ? Register.openingLeaves(epoch, opening) : new LeafStore();
         for (long sequence = deltas.first(); sequence < deltas.next(); sequence++) {
             CheckpointDeltas.decode(blocks.require(deltas.key(sequence))).forEach(leaves::apply);
         }
@@ -84,16 +84,16 @@ final class LedgerRestorer {
     }
 
     private KeyWindow keys(LedgerHead head, Register restored) {
-        var keys = new KeyWindow(genesis, new KeyedHash(layoutSeed));
-        long afterMillis = head.timeMillis() - genesis.timing().idWindowMillis();
+        var keys = new KeyWindow(epoch, new KeyedHash(layoutSeed));
+        long afterMillis = head.timeMillis() - epoch.timing().idWindowMillis();
         KeyWindowRestorer.fill(keys, new StoredKeyLogs(disk), restored.keyLogHeads(), afterMillis);
         return keys;
     }
 
     /** Rebuilds the id window. Reading stops at the first block too old to matter, since the gap may begin there. */
     private IdWindow window(LedgerHead head) {
-        var window = new IdWindow(genesis.timing(), new KeyedHash(layoutSeed), head.timeMillis());
-        long earliestMillis = IdWindow.earliestBlockMillis(genesis.timing(), head.timeMillis());
+        var window = new IdWindow(epoch.timing(), new KeyedHash(layoutSeed), head.timeMillis());
+        long earliestMillis = IdWindow.earliestBlockMillis(epoch.timing(), head.timeMillis());
         for (long height = head.height(); height > 0; height--) {
             BlockRecord record = blocks.record(height);
             if (record.timeMillis() < earliestMillis) {

@@ -63,8 +63,8 @@ public final class Attestor {
         this.evidenceStore = evidenceStore;
         this.listener = listener;
         verifier = identity.verifier().execution();
-        peers = identity.genesis().execution().nodesExcept(identity.self());
-        quorum = identity.genesis().execution().quorum();
+        peers = identity.epoch().execution().nodesExcept(identity.self());
+        quorum = identity.epoch().execution().quorum();
     }
 
     /**

@@ -101,10 +101,10 @@ final class ChunkFetcher {
 
     ChunkFetcher(NodeIdentity identity, Host host) {
         this.host = host;
-        sources = identity.genesis().execution().nodesExcept(identity.self()).stream()
+        sources = identity.epoch().execution().nodesExcept(identity.self()).stream()
                 .map(Source::new)
                 .toList();
-        faults = identity.genesis().execution().faults();
+        faults = identity.epoch().execution().faults();
         // Ids start at random, so that an answer to an earlier incarnation's request is not taken for a false answer.
         nextRequest = host.random().nextLong();
     }

@@ -102,7 +102,7 @@ final class SnapshotDownload {
 
     /** Without every result that is still in the window, a transfer that is sent again would be paid twice. */
     private void fillWindow(HistoryFrontier trusted, Runnable complete) {
-        long earliestMillis = IdWindow.earliestBlockMillis(verifier.genesis().timing(), head.timeMillis());
+        long earliestMillis = IdWindow.earliestBlockMillis(verifier.epoch().timing(), head.timeMillis());
         new ArchiveBackfill(archive, fetcher, keyLogs).fillStretch(gap, trusted, progress -> {
             gap = progress.gap();
             if (gap.isClosed() || progress.heldFromMillis() < earliestMillis) {

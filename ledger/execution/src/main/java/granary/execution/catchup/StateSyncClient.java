@@ -130,7 +130,7 @@ public final class StateSyncClient {
         this.repair = repair;
         this.limits = limits;
         this.listener = listener;
-        executors = identity.genesis().execution();
+        executors = identity.epoch().execution();
         fetcher = new ChunkFetcher(identity, host);
         resetAllowances();
     }
@@ -169,8 +169,7 @@ public final class StateSyncClient {
             case Downloading(SnapshotDownload download) -> reconsiderDownloading(download);
             case Downloaded() -> {
                 // Lag that the offer had from the start earns no grace, or an old offer would rule out a newer one.
-                long gainedBlocks =
-                        downloadMillis() / identity.genesis().timing().tickMillis();
+                long gainedBlocks = downloadMillis() / identity.epoch().timing().tickMillis();
                 graceBlocks = 2 * Math.min(lagBlocks(), gainedBlocks);
                 stop();
             }

@@ -12,7 +12,7 @@ import granary.execution.ledger.register.PageCopy;
 import granary.execution.limit.MemoryQuota;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.limit.FairScheduler;
@@ -65,7 +65,7 @@ public final class StateSyncServer {
     private @Nullable SealedHead sealed;
     private boolean closed;
 
-    public StateSyncServer(Genesis genesis, Host host, Archive archive, EntryIndex index, Ledger ledger) {
+    public StateSyncServer(Epoch epoch, Host host, Archive archive, EntryIndex index, Ledger ledger) {
         this.host = host;
         this.archive = archive;
         this.index = index;
@@ -73,7 +73,7 @@ public final class StateSyncServer {
         pins = new PinnedHeights(host, archive.pinnedUndos(), ledger.head().height());
         sender = new ChunkPartSender(host, this::resubmitBackedUp);
         scheduler = new FairScheduler(host.clock(), BYTES_PER_SECOND, BURST_BYTES, MAX_TASKS);
-        queued = new MemoryQuota(genesis.execution().size(), QUEUED_PER_PEER, QUEUED_PER_PEER, 0);
+        queued = new MemoryQuota(epoch.execution().size(), QUEUED_PER_PEER, QUEUED_PER_PEER, 0);
     }
 
     public void receive(NodeId requester, ChunkRequest request) {

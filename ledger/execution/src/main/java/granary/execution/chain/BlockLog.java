@@ -8,7 +8,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.follow.serve.RecentBlocks;
 import granary.protocol.follow.serve.ServedChain;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.mark.VoteMarker;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -60,10 +60,10 @@ final class BlockLog implements ServedChain {
     private @Nullable LogState synced;
 
     /** The supplier gives the block of the ledger's checkpoint. It is used only if the disk has no log. */
-    BlockLog(Genesis genesis, Host host, Disk disk, Supplier<BlockHeader> checkpoint, Runnable onSynced) {
+    BlockLog(Epoch epoch, Host host, Disk disk, Supplier<BlockHeader> checkpoint, Runnable onSynced) {
         this.disk = disk;
         this.onSynced = onSynced;
-        firstDigest = BlockHeader.first(genesis).digest();
+        firstDigest = BlockHeader.first(epoch).digest();
         marker = new VoteMarker(disk, host.random().nextLong());
         Optional<LogState> found = LogState.storedOn(disk);
         LogState state = found.orElseGet(() -> firstState(checkpoint.get()));

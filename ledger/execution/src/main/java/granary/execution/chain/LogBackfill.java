@@ -6,7 +6,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.port.Clock;
@@ -59,12 +59,11 @@ final class LogBackfill {
         this.host = host;
         this.disk = disk;
         this.log = log;
-        Genesis genesis = identity.genesis();
+        Epoch epoch = identity.epoch();
         layers = List.of(
-                genesis.execution().nodesExcept(identity.self()),
-                genesis.ordering().nodes());
+                epoch.execution().nodesExcept(identity.self()), epoch.ordering().nodes());
         turn = host.random().nextInt(Committee.MAX_SIZE);
-        source = genesis.ordering().node(0);
+        source = epoch.ordering().node(0);
     }
 
     /** Begins on the gap's next stretch, once the last one is on disk. */

@@ -1,7 +1,7 @@
 package granary.execution.index;
 
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import java.util.Locale;
@@ -24,8 +24,8 @@ public enum IndexMode {
      * Every executor of the smallest network keeps the index, so that one can be spared. In a larger network f + 1
      * executors keep it, spread evenly.
      */
-    public static IndexMode suggestedFor(NodeId node, Genesis genesis) {
-        return node.layer() == Layer.EXECUTION && (genesis.execution().faults() <= 1 || node.index() % 3 == 0)
+    public static IndexMode suggestedFor(NodeId node, Epoch epoch) {
+        return node.layer() == Layer.EXECUTION && (epoch.execution().faults() <= 1 || node.index() % 3 == 0)
                 ? KEEP
                 : OFF;
     }

@@ -4,7 +4,7 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.ChainRequest;
 import granary.protocol.message.ClientMessage.FeedRequest;
@@ -73,10 +73,10 @@ public final class IndexServer {
     private @Nullable View view;
     private boolean open;
 
-    public IndexServer(Genesis genesis, Host host, EntryIndex index, Ledger ledger) {
+    public IndexServer(Epoch epoch, Host host, EntryIndex index, Ledger ledger) {
         this.host = host;
         this.index = index;
-        presentBooks = () -> BookProofs.of(ledger.register(), genesis.members().size());
+        presentBooks = () -> BookProofs.of(ledger.register(), epoch.members().size());
         recentBooks.put(ledger.head().height(), presentBooks.get());
     }
 

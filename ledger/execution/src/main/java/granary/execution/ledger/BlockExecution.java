@@ -144,7 +144,7 @@ public final class BlockExecution {
     private void apply(VerifiedTransaction transaction) {
         TransactionKey key = transaction.key();
         Claim claim = transaction.claim();
-        if (!key.id().mayRunAt(header.timeMillis(), state.genesis().timing())
+        if (!key.id().mayRunAt(header.timeMillis(), state.epoch().timing())
                 || (claim != null && !claims.mayRun(claim))) {
             return;
         }
@@ -174,9 +174,9 @@ public final class BlockExecution {
 
     private Outcome validateOrigin(VerifiedTransaction transaction) {
         long origin = transaction.key().origin();
-        OptionalInt member = Origins.member(origin, state.genesis());
+        OptionalInt member = Origins.member(origin, state.epoch());
         if (member.isPresent()) {
-            return wrongKeyUnless(transaction.isSignedByMember(member.getAsInt(), state.genesis()));
+            return wrongKeyUnless(transaction.isSignedByMember(member.getAsInt(), state.epoch()));
         }
         Account account = state.account(origin);
         return account == null

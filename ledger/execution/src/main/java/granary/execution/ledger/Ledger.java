@@ -14,7 +14,7 @@ import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.StateSummary;
@@ -35,11 +35,11 @@ public final class Ledger {
     private LedgerHead head;
 
     /** Resumes after a block. Each window must hold all that belongs in it at that block's time. */
-    public Ledger(Genesis genesis, LedgerHead head, Register register, IdWindow window, KeyWindow keys) {
+    public Ledger(Epoch epoch, LedgerHead head, Register register, IdWindow window, KeyWindow keys) {
         MalformedException.require(
                 summary(register, head.history()).equals(head.state()),
                 "the register and history are not those of the head");
-        this.state = new WorkingState(genesis, register);
+        this.state = new WorkingState(epoch, register);
         this.head = head;
         this.window = window;
         this.keys = keys;
@@ -50,12 +50,12 @@ public final class Ledger {
      *
      * @param layoutSeed decides where ids lie in memory, and nothing else. Keep it from whoever chooses the ids
      */
-    public static Ledger open(Genesis genesis, OpeningAccounts opening, long layoutSeed) {
-        Register register = Register.open(genesis, opening);
+    public static Ledger open(Epoch epoch, OpeningAccounts opening, long layoutSeed) {
+        Register register = Register.open(epoch, opening);
         var head = new LedgerHead(
-                BlockHeader.first(genesis), summary(register, HistoryFrontier.EMPTY), Hash.ZERO, HistoryFrontier.EMPTY);
-        var window = new IdWindow(genesis.timing(), new KeyedHash(layoutSeed), head.timeMillis());
-        return new Ledger(genesis, head, register, window, new KeyWindow(genesis, new KeyedHash(layoutSeed)));
+                BlockHeader.first(epoch), summary(register, HistoryFrontier.EMPTY), Hash.ZERO, HistoryFrontier.EMPTY);
+        var window = new IdWindow(epoch.timing(), new KeyedHash(layoutSeed), head.timeMillis());
+        return new Ledger(epoch, head, register, window, new KeyWindow(epoch, new KeyedHash(layoutSeed)));
     }
 
     /** Runs the next block whole, and forgets the ids that have closed. */

@@ -29,8 +29,8 @@ public final class ClientRequestHandler {
         readView = new ReadView(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
         watches = new WatchServer(identity, host, archive, readView);
         blockRecords = new BlockRecordServer(host, readView);
-        refusals = new RefusalServer(identity.genesis(), host, archive, readView);
-        reads = new ReadServer(identity.genesis(), host, readView);
+        refusals = new RefusalServer(identity.epoch(), host, archive, readView);
+        reads = new ReadServer(identity.epoch(), host, readView);
         keyLogs = new KeyLogServer(host, archive, readView, reads);
     }
 

@@ -1,7 +1,7 @@
 package granary.execution.serve;
 
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.message.ClientMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +23,8 @@ public final class EarlyWatches {
     private final Map<ClientId, List<ClientMessage.Watch>> byClient = new LinkedHashMap<>();
     private final int[] keysOfMember;
 
-    public EarlyWatches(Genesis genesis) {
-        keysOfMember = new int[genesis.members().size()];
+    public EarlyWatches(Epoch epoch) {
+        keysOfMember = new int[epoch.members().size()];
     }
 
     public void hold(ClientId client, ClientMessage.Watch watch) {

@@ -4,7 +4,7 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.limit.MemoryQuota;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
@@ -56,10 +56,10 @@ final class ReadServer {
     /** The proven reads that wait for a seal, in rising order of height. */
     private final Deque<Held> held = new ArrayDeque<>();
 
-    ReadServer(Genesis genesis, Host host, ReadView readView) {
+    ReadServer(Epoch epoch, Host host, ReadView readView) {
         this.host = host;
         this.readView = readView;
-        int members = genesis.members().size();
+        int members = epoch.members().size();
         reads = new MemoryQuota(members, READS_PER_MEMBER, READS_PER_MEMBER, 0);
         heldLeaves = new MemoryQuota(
                 members, HELD_LEAVES_PER_MEMBER, 8L * HELD_LEAVES_PER_MEMBER, 16L * HELD_LEAVES_PER_MEMBER);

@@ -43,7 +43,7 @@ final class WatchServer {
         this.host = host;
         this.archive = archive;
         this.readView = readView;
-        int members = identity.genesis().members().size();
+        int members = identity.epoch().members().size();
         quota = new MemoryQuota(members, WATCHES_PER_MEMBER, 8L * WATCHES_PER_MEMBER, 16L * WATCHES_PER_MEMBER);
         rate = new SharedRate(host.clock(), KEYS_PER_SECOND, WATCHES_PER_MEMBER);
     }
@@ -119,7 +119,7 @@ final class WatchServer {
 
     private boolean isClosed(TransactionKey key) {
         return readView.ledger().head().timeMillis()
-                > key.id().closesMillis(identity.genesis().timing());
+                > key.id().closesMillis(identity.epoch().timing());
     }
 
     private void serve(ConnectionWatches watcher, boolean owesSeal) {

@@ -51,7 +51,7 @@ final class BatchFetcher {
         this.listener = listener;
         fetcher = new PieceFetcher(verifier, host);
         forwarded = new ForwardedPieces(verifier.batches().code());
-        prefetch = new PrefetchBudget(verifier.genesis(), host.clock());
+        prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
     }
 

@@ -2,7 +2,7 @@ package granary.execution.supply;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.port.Clock;
@@ -27,7 +27,7 @@ final class PrefetchBudget {
 
     private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis) {}
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Clock clock;
     private final long lifetimeMillis;
     private final LinkedHashMap<Hash, Admitted> admitted = new LinkedHashMap<>();
@@ -44,11 +44,11 @@ final class PrefetchBudget {
 
     private long ledgerMillis;
 
-    PrefetchBudget(Genesis genesis, Clock clock) {
-        this.genesis = genesis;
+    PrefetchBudget(Epoch epoch, Clock clock) {
+        this.epoch = epoch;
         this.clock = clock;
-        lifetimeMillis = genesis.timing().batchLifetimeMillis();
-        ignoredUntilMillis = new long[genesis.storage().size()];
+        lifetimeMillis = epoch.timing().batchLifetimeMillis();
+        ignoredUntilMillis = new long[epoch.storage().size()];
         Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
     }
 
@@ -63,7 +63,7 @@ final class PrefetchBudget {
     /** Whether a block to come could name the batch, and no work on it has begun. */
     boolean wants(Hash batch, BatchHeader header) {
         return header.expiryMillis() >= ledgerMillis
-                && genesis.hasLane(header.disperser())
+                && epoch.hasLane(header.disperser())
                 && !admitted.containsKey(batch)
                 && !ordered.containsKey(batch);
     }

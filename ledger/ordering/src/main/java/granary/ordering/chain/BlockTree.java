@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.port.Disk;
 import java.util.Optional;
@@ -27,15 +27,15 @@ public final class BlockTree {
     private final CertificateStore certificates;
     private final AncestorWalk ancestors;
 
-    private BlockTree(Disk disk, Genesis genesis) {
-        certificates = new CertificateStore(disk, genesis.ordering());
-        chain = new FinalizedChain(genesis, disk);
+    private BlockTree(Disk disk, Epoch epoch) {
+        certificates = new CertificateStore(disk, epoch.ordering());
+        chain = new FinalizedChain(epoch, disk);
         pending = new PendingBlocks(disk);
         ancestors = new AncestorWalk(chain, pending);
     }
 
-    public static BlockTree on(Disk disk, Genesis genesis) {
-        return new BlockTree(disk, genesis);
+    public static BlockTree on(Disk disk, Epoch epoch) {
+        return new BlockTree(disk, epoch);
     }
 
     public FinalizedChain chain() {

@@ -84,7 +84,7 @@ public final class ChainScrubber {
     }
 
     private void onChecked(Optional<Long> scrubbedHeight) {
-        long restMillis = REST_LIFETIMES * verifier.genesis().timing().batchLifetimeMillis();
+        long restMillis = REST_LIFETIMES * verifier.epoch().timing().batchLifetimeMillis();
         long height = scrubbedHeight.orElse(0L);
         if (scrubbedHeight.isEmpty()) {
             host.monitor().count("scrub_passes", 1);

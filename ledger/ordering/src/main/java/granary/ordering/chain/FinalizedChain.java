@@ -13,7 +13,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.follow.serve.RecentBlocks;
 import granary.protocol.follow.serve.ServedChain;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
@@ -90,12 +90,12 @@ public final class FinalizedChain implements ServedChain {
         }
     }
 
-    FinalizedChain(Genesis genesis, Disk disk) {
+    FinalizedChain(Epoch epoch, Disk disk) {
         this.disk = disk;
-        batchLifetimeMillis = genesis.timing().batchLifetimeMillis();
+        batchLifetimeMillis = epoch.timing().batchLifetimeMillis();
         OrderingTable.GAPS.all(disk, Gap::read).forEach(gap -> gaps.put(gap.fromHeight(), gap));
         Block block = OrderingTable.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
-        head = block == null ? BlockHeader.first(genesis) : block.header();
+        head = block == null ? BlockHeader.first(epoch) : block.header();
         headDigest = head.digest();
         headReservations = block == null ? Reservations.FULL : block.reservations();
         headFinalization = onDisk().finalization(head.height());

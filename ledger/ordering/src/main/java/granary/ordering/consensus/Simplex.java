@@ -109,21 +109,21 @@ public final class Simplex {
         certificates = tree.certificates();
         Verifier verifier = identity.verifier();
         timer = new DeadlineTimer(host.clock(), this::step);
-        probe = new DelayProbe(identity.genesis(), identity.self(), host);
-        deadline = new ViewDeadline(identity.genesis(), identity.self(), host, probe);
+        probe = new DelayProbe(identity.epoch(), identity.self(), host);
+        deadline = new ViewDeadline(identity.epoch(), identity.self(), host, probe);
         voteSigner = new VoteSigner(identity, disk, certificates, host.random());
         checks = new SignatureCheckQueue(host.workers());
-        activeViews = new ActiveViews(identity.genesis(), certificates);
+        activeViews = new ActiveViews(identity.epoch(), certificates);
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
-        pressure = new BackPressure(identity.genesis(), host.clock(), tree.chain());
-        schedule = new ProposalSchedule(identity.genesis().timing(), host.clock(), pool);
+        pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain());
+        schedule = new ProposalSchedule(identity.epoch().timing(), host.clock(), pool);
         builder = new BlockBuilder(verifier, host, pool, pressure);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);
         voteCollector = new VoteCollector(identity, host, checks, certificates, probe, this::onGathered, evidence -> {
             evidenceStore.keep(evidence);
             step();
         });
-        voterActivity = new VoterActivity(identity.genesis().ordering());
+        voterActivity = new VoterActivity(identity.epoch().ordering());
         failureDetector = new LeaderFailureDetector(
                 identity.self(), host, timer, schedule, deadline, voterActivity, voteCollector);
         backfill = new BackfillClient(identity, host, timer, deadline);
@@ -145,7 +145,7 @@ public final class Simplex {
                 builder);
         rollbackCheck = new RollbackCheck(identity, host, voteSigner, certificates, this::adopt, this::step);
         readiness = new OrderingReadiness(
-                identity.genesis().ordering(), host.clock(), disk, rollbackCheck, voteSigner, tree, deadline);
+                identity.epoch().ordering(), host.clock(), disk, rollbackCheck, voteSigner, tree, deadline);
         backfillServer = new BackfillServer(host, tree);
     }
 
@@ -270,7 +270,7 @@ public final class Simplex {
         ViewState viewState = activeViews.current();
         boolean isAhead =
                 vote.view() > viewState.view || (vote.view() == viewState.view && vote.choice() == Choice.FINALIZE);
-        int faults = identity.genesis().ordering().faults();
+        int faults = identity.epoch().ordering().faults();
         boolean worthAsking = isAhead
                 && viewState.peersAhead.add(sender)
                 && (viewState.peersAhead.size() == 1 || viewState.peersAhead.size() == faults + 1);
@@ -293,7 +293,7 @@ public final class Simplex {
     }
 
     private void onCertified(NodeId sender, VoteCertificate certificate) {
-        if (certificate.voters().count() > identity.genesis().ordering().size()) {
+        if (certificate.voters().count() > identity.epoch().ordering().size()) {
             host.monitor().blame(sender, Fault.UNKNOWN_SIGNER);
             return;
         }
@@ -411,7 +411,7 @@ public final class Simplex {
                 .flatMap(notarization -> notarization.voters().entries().stream())
                 .map(voter -> NodeId.ordering(voter.signer()))
                 .filter(voter -> !voter.equals(identity.self()))
-                .limit(identity.genesis().ordering().faults() + 1L)
+                .limit(identity.epoch().ordering().faults() + 1L)
                 .toList();
     }
 }

@@ -7,7 +7,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
@@ -106,7 +106,7 @@ public final class AcknowledgementPool {
     }
 
     private final Verifier verifier;
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Host host;
     private final FinalizedChain chain;
 
@@ -132,14 +132,13 @@ public final class AcknowledgementPool {
 
     public AcknowledgementPool(Verifier verifier, Host host, FinalizedChain chain) {
         this.verifier = verifier;
-        genesis = verifier.genesis();
+        epoch = verifier.epoch();
         this.host = host;
         this.chain = chain;
-        unvouched = new int[genesis.storage().size()];
-        ignoredUntilMillis = new long[genesis.storage().size()];
+        unvouched = new int[epoch.storage().size()];
+        ignoredUntilMillis = new long[epoch.storage().size()];
         Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
-        genesis.lanes()
-                .forEach(lane -> counts.put(lane, new int[genesis.storage().size()]));
+        epoch.lanes().forEach(lane -> counts.put(lane, new int[epoch.storage().size()]));
     }
 
     /** Adds an acknowledgement, and returns whether a block may now be due sooner. */
@@ -188,7 +187,7 @@ public final class AcknowledgementPool {
             return entry.parts.size() == 1;
         }
         unvouched[part.holder()]++;
-        if (entry.parts.size() <= genesis.storage().faults()) {
+        if (entry.parts.size() <= epoch.storage().faults()) {
             return entry.parts.size() == 1;
         }
         vouched.add(entry);
@@ -242,14 +241,14 @@ public final class AcknowledgementPool {
      */
     List<Entry> certified(Set<Hash> inTip) {
         return oldest(vouched, inTip)
-                .filter(entry -> entry.parts.size() >= genesis.storage().quorum() && !chain.hasOrdered(entry.id))
+                .filter(entry -> entry.parts.size() >= epoch.storage().quorum() && !chain.hasOrdered(entry.id))
                 .toList();
     }
 
     /** Until the next {@link #prune}, these include the batches of the blocks that have just become final. */
     List<Entry> certifiedOrJustOrdered() {
         return vouched.stream()
-                .filter(entry -> entry.parts.size() >= genesis.storage().quorum())
+                .filter(entry -> entry.parts.size() >= epoch.storage().quorum())
                 .toList();
     }
 
@@ -257,7 +256,7 @@ public final class AcknowledgementPool {
     CertificatePrices prices(List<Entry> sharers) {
         Set<Hash> ids = sharers.stream().map(entry -> entry.id).collect(Collectors.toSet());
         return new CertificatePrices(
-                genesis.storage(),
+                epoch.storage(),
                 signed -> entries.containsKey(signed) ? entries.get(signed).allParts() : List.of(),
                 ids::contains);
     }
@@ -272,8 +271,8 @@ public final class AcknowledgementPool {
      * named a false header. Each invalid signature costs a leader part of its deadline.
      */
     void forget(int holder) {
-        ignoredUntilMillis[holder] = host.clock().steadyMillis()
-                + IGNORED_LIFETIMES * genesis.timing().batchLifetimeMillis();
+        ignoredUntilMillis[holder] =
+                host.clock().steadyMillis() + IGNORED_LIFETIMES * epoch.timing().batchLifetimeMillis();
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);
@@ -326,7 +325,7 @@ public final class AcknowledgementPool {
     private boolean mayBeOrdered(Entry entry) {
         long leftMillis = entry.header().expiryMillis() - chain.head().timeMillis();
         return leftMillis > 0
-                && leftMillis <= genesis.timing().batchLifetimeMillis() + MAX_LEAD_MILLIS
+                && leftMillis <= epoch.timing().batchLifetimeMillis() + MAX_LEAD_MILLIS
                 && !chain.hasOrdered(entry.id);
     }
 

@@ -5,7 +5,7 @@ import granary.ordering.chain.FinalizedChain;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.port.Clock;
@@ -19,9 +19,9 @@ public final class BackPressure {
     private final ExecutorProgress progress;
     private final OrderedWeights ordered;
 
-    public BackPressure(Genesis genesis, Clock clock, FinalizedChain chain) {
-        progress = new ExecutorProgress(genesis.execution(), clock);
-        ordered = new OrderedWeights(genesis.capacity(), chain);
+    public BackPressure(Epoch epoch, Clock clock, FinalizedChain chain) {
+        progress = new ExecutorProgress(epoch.execution(), clock);
+        ordered = new OrderedWeights(epoch.capacity(), chain);
     }
 
     public void report(NodeId executor, Progress report) {

@@ -39,9 +39,9 @@ public final class BlockBuilder {
         this.host = host;
         this.pool = pool;
         this.pressure = pressure;
-        room = new RoomReservations(verifier.genesis());
-        dearBatches = new DearBatches(verifier.genesis(), host);
-        limit = new CertificateLimit(verifier.genesis());
+        room = new RoomReservations(verifier.epoch());
+        dearBatches = new DearBatches(verifier.epoch(), host);
+        limit = new CertificateLimit(verifier.epoch());
     }
 
     /** The pool must still have the block's batches. */
@@ -66,7 +66,7 @@ public final class BlockBuilder {
     public void givePlaces(Ancestry.Known tip, long view) {
         long nowMillis = host.clock().steadyMillis();
         if (view != placedView
-                || nowMillis - placedMillis >= 2 * verifier.genesis().timing().tickMillis()) {
+                || nowMillis - placedMillis >= 2 * verifier.epoch().timing().tickMillis()) {
             placedView = view;
             placedMillis = nowMillis;
             limit.observe(tip, view);
@@ -98,7 +98,7 @@ public final class BlockBuilder {
     /** A member that has a disperser uses its own lane only when it has left the shortcut. */
     private String metricOf(Principal lane) {
         if (lane instanceof MemberId(int member)) {
-            return verifier.genesis().disperserOf(member).isPresent()
+            return verifier.epoch().disperserOf(member).isPresent()
                     ? "batches_ordered.fallback"
                     : "batches_ordered.own";
         }
@@ -115,7 +115,7 @@ public final class BlockBuilder {
         int maxBytes = limit.maxBytes(tip, view, small);
         long timeMillis = timeAfter(tip);
         while (true) {
-            var budget = tip.budgetAt(timeMillis, verifier.genesis().capacity());
+            var budget = tip.budgetAt(timeMillis, verifier.epoch().capacity());
             List<AcknowledgementPool.Entry> certified = waitingAt(tip, timeMillis);
             CertificatePrices prices = pricesAmong(certified);
             room.givePlaces(certified, prices, host.clock().steadyMillis());

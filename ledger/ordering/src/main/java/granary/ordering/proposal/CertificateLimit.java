@@ -3,7 +3,7 @@ package granary.ordering.proposal;
 import granary.ordering.chain.Ancestry;
 import granary.ordering.chain.PendingBlocks.Outline;
 import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 
 /**
  * Decides how much of a certificate a leader fills. A full one takes a further round trip on a connection that has lost a
@@ -22,10 +22,10 @@ final class CertificateLimit {
     private final int lapViews;
     private long fullFromView;
 
-    CertificateLimit(Genesis genesis) {
-        fullBytes = AvailabilityCertificate.maxBytes(genesis.storage());
+    CertificateLimit(Epoch epoch) {
+        fullBytes = AvailabilityCertificate.maxBytes(epoch.storage());
         thirdBytes = fullBytes / 3;
-        lapViews = genesis.ordering().size();
+        lapViews = epoch.ordering().size();
     }
 
     /** A block that was on time is final before its child is notarized. */

@@ -3,7 +3,7 @@ package granary.ordering.proposal;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder.Part;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
@@ -74,18 +74,18 @@ final class DearBatches {
         }
     }
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Host host;
     private final TokenBucket rate;
     private final Map<AcknowledgementPool.Entry, Review> reviews = new HashMap<>();
     private final Map<Principal, Long> lastTurns = new HashMap<>();
     private long turns;
 
-    DearBatches(Genesis genesis, Host host) {
-        this.genesis = genesis;
+    DearBatches(Epoch epoch, Host host) {
+        this.epoch = epoch;
         this.host = host;
         rate = new TokenBucket(
-                SignAlone.perSecond(genesis.timing()),
+                SignAlone.perSecond(epoch.timing()),
                 SignAlone.BURST,
                 host.clock().steadyMillis());
     }
@@ -95,7 +95,7 @@ final class DearBatches {
         long nowMillis = host.clock().steadyMillis();
         reviews.values()
                 .removeIf(review ->
-                        nowMillis - review.sinceMillis >= genesis.timing().receiptDeadlineMillis());
+                        nowMillis - review.sinceMillis >= epoch.timing().receiptDeadlineMillis());
         List<Review> dear = dearAmong(waiting, prices.unshared(), nowMillis);
         giveTurns(dear, nowMillis);
         var byHolder = new TreeMap<Integer, List<BatchHeader>>();
@@ -111,7 +111,7 @@ final class DearBatches {
     /** No other batch is counted on to share the price, because that one may be a liar's, or may be left out. */
     private List<Review> dearAmong(
             List<AcknowledgementPool.Entry> waiting, CertificatePrices unshared, long nowMillis) {
-        int dearBytes = AvailabilityCertificate.maxBytes(genesis.storage()) / DEAR_DIVISOR;
+        int dearBytes = AvailabilityCertificate.maxBytes(epoch.storage()) / DEAR_DIVISOR;
         var seenOfLane = new HashMap<Principal, Integer>();
         var pileOfLane = new HashMap<Principal, Integer>();
         Set<Principal> flooding = RoomReservations.floodingLanes(waiting);
@@ -128,7 +128,7 @@ final class DearBatches {
                 review.isPiledUp = lane instanceof MemberId
                         && !flooding.contains(lane)
                         && !entry.hasPlace()
-                        && entry.loneParts.size() < genesis.storage().quorum()
+                        && entry.loneParts.size() < epoch.storage().quorum()
                         && pileOfLane.merge(lane, 1, Integer::sum) >= PILE;
                 if (review.isDear || review.isPiledUp) {
                     dear.add(review);

@@ -14,7 +14,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.chain.Vote;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OrderingMessage.Proposal;
@@ -121,8 +121,8 @@ public final class ProposalValidator {
             reject(viewState, Fault.BAD_PROPOSAL);
             return false;
         }
-        BlockBudget budget = ancestry.budgetAt(
-                block.header().timeMillis(), verifier.genesis().capacity());
+        BlockBudget budget =
+                ancestry.budgetAt(block.header().timeMillis(), verifier.epoch().capacity());
         if (!budget.chargeAll(block.batches()) || !budget.closing().equals(block.reservations())) {
             reject(viewState, Fault.OVERDRAWN);
             return false;
@@ -156,9 +156,9 @@ public final class ProposalValidator {
 
     /** The size is checked before anything is queued or stored, which bounds a leader's use of memory and disk. */
     public boolean isOversized(Block block) {
-        Genesis genesis = verifier.genesis();
-        return block.certificate().bytes() > AvailabilityCertificate.maxBytes(genesis.storage())
+        Epoch epoch = verifier.epoch();
+        return block.certificate().bytes() > AvailabilityCertificate.maxBytes(epoch.storage())
                 || block.reservations().memberDeficits().size()
-                        > genesis.members().size();
+                        > epoch.members().size();
     }
 }

@@ -1,7 +1,7 @@
 package granary.ordering.proposal;
 
 import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.Principal;
 import java.util.HashMap;
@@ -41,12 +41,10 @@ final class RoomReservations {
 
     private long nextPlace;
 
-    RoomReservations(Genesis genesis) {
+    RoomReservations(Epoch epoch) {
         bytesPerSecond = Math.ceilDiv(
-                1000L * AvailabilityCertificate.maxBytes(genesis.storage()),
-                TICKS_PER_BLOCK
-                        * genesis.timing().tickMillis()
-                        * genesis.lanes().size());
+                1000L * AvailabilityCertificate.maxBytes(epoch.storage()),
+                TICKS_PER_BLOCK * epoch.timing().tickMillis() * epoch.lanes().size());
     }
 
     /** Returns the lanes that have too many batches waiting without a place. */

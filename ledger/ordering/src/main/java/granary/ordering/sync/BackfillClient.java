@@ -67,8 +67,8 @@ public final class BackfillClient {
         this.host = host;
         this.timer = timer;
         this.deadline = deadline;
-        peers = identity.genesis().ordering().nodesExcept(identity.self());
-        faults = identity.genesis().ordering().faults();
+        peers = identity.epoch().ordering().nodesExcept(identity.self());
+        faults = identity.epoch().ordering().faults();
     }
 
     /** Sends the request after a short wait, because what is missing is usually on its way. */

@@ -37,7 +37,7 @@ final class LogFetcher {
     LogFetcher(NodeIdentity identity, Host host, DeadlineTimer timer) {
         this.host = host;
         this.timer = timer;
-        executors = identity.genesis().execution();
+        executors = identity.epoch().execution();
         lastAsked = identity.self().index();
     }
 

@@ -54,9 +54,9 @@ public final class ParentRelay {
             BlockTree tree,
             VoteCollector votes) {
         self = identity.self();
-        peers = identity.genesis().ordering().nodesExcept(self);
-        tickMillis = identity.genesis().timing().tickMillis();
-        relayedViews = new long[identity.genesis().ordering().size()];
+        peers = identity.epoch().ordering().nodesExcept(self);
+        tickMillis = identity.epoch().timing().tickMillis();
+        relayedViews = new long[identity.epoch().ordering().size()];
         this.host = host;
         this.timer = timer;
         this.deadline = deadline;

@@ -1,7 +1,7 @@
 package granary.ordering.view;
 
 import granary.ordering.chain.CertificateStore;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.NavigableMap;
@@ -13,13 +13,13 @@ public final class ActiveViews {
     /** Messages of a view further than this from the current one are dropped. */
     public static final int WINDOW_VIEWS = 16;
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final CertificateStore certificates;
     private final NavigableMap<Long, ViewState> byView = new TreeMap<>();
     private final NavigableMap<Long, List<NodeId>> leadersByLap = new TreeMap<>();
 
-    public ActiveViews(Genesis genesis, CertificateStore certificates) {
-        this.genesis = genesis;
+    public ActiveViews(Epoch epoch, CertificateStore certificates) {
+        this.epoch = epoch;
         this.certificates = certificates;
     }
 
@@ -49,7 +49,7 @@ public final class ActiveViews {
     public void prune() {
         long lowestView = certificates.currentView() - WINDOW_VIEWS;
         byView.headMap(lowestView).clear();
-        leadersByLap.headMap(lowestView / genesis.ordering().size()).clear();
+        leadersByLap.headMap(lowestView / epoch.ordering().size()).clear();
     }
 
     private ViewState of(long view) {
@@ -57,7 +57,7 @@ public final class ActiveViews {
     }
 
     private NodeId leaderOf(long view) {
-        int size = genesis.ordering().size();
-        return leadersByLap.computeIfAbsent(view / size, genesis::leadersOfLap).get((int) (view % size));
+        int size = epoch.ordering().size();
+        return leadersByLap.computeIfAbsent(view / size, epoch::leadersOfLap).get((int) (view % size));
     }
 }

@@ -1,6 +1,6 @@
 package granary.ordering.view;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
@@ -54,14 +54,14 @@ public final class DelayProbe {
     private long ownSyncMillis;
     private long voteCheckMillis;
 
-    public DelayProbe(Genesis genesis, NodeId self, Host host) {
+    public DelayProbe(Epoch epoch, NodeId self, Host host) {
         this.self = self;
         this.host = host;
-        faults = genesis.ordering().faults();
-        lapTurns = genesis.ordering().size();
+        faults = epoch.ordering().faults();
+        lapTurns = epoch.ordering().size();
         blockCheckMillis = new long[lapTurns];
-        roundTripMillis = 2L * genesis.timing().delayMillis();
-        genesis.ordering().nodesExcept(self).forEach(peer -> peers.put(peer, new Timings()));
+        roundTripMillis = 2L * epoch.timing().delayMillis();
+        epoch.ordering().nodesExcept(self).forEach(peer -> peers.put(peer, new Timings()));
     }
 
     public void onRequest(NodeId peer, EchoRequest request) {

@@ -1,6 +1,6 @@
 package granary.ordering.view;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
@@ -35,11 +35,11 @@ final class EchoRounds {
     /** Rounds begin at least a deadline apart, since a view that cannot end asks for one at every step. */
     private long nextMillis = Long.MIN_VALUE;
 
-    EchoRounds(Genesis genesis, NodeId self, Host host) {
+    EchoRounds(Epoch epoch, NodeId self, Host host) {
         this.host = host;
-        peers = genesis.ordering().nodesExcept(self);
-        faults = genesis.ordering().faults();
-        pauseMillis = genesis.timing().viewDeadlineMillis();
+        peers = epoch.ordering().nodesExcept(self);
+        faults = epoch.ordering().faults();
+        pauseMillis = epoch.timing().viewDeadlineMillis();
     }
 
     void beginUnlessOpen() {

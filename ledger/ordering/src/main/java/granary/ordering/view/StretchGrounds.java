@@ -1,6 +1,6 @@
 package granary.ordering.view;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 
 /**
  * Decides whether the deadline may exceed the one in genesis. Many turns must have failed ({@link FailedTurns}). That
@@ -29,10 +29,10 @@ final class StretchGrounds {
     private long turnsSinceFinalization;
     private long turnsLeftAfterStall;
 
-    StretchGrounds(Genesis genesis, DelayProbe probe) {
+    StretchGrounds(Epoch epoch, DelayProbe probe) {
         this.probe = probe;
-        failedTurns = new FailedTurns(genesis.ordering(), genesis.timing().viewDeadlineMillis());
-        lapTurns = genesis.ordering().size();
+        failedTurns = new FailedTurns(epoch.ordering(), epoch.timing().viewDeadlineMillis());
+        lapTurns = epoch.ordering().size();
     }
 
     void onTurn(ViewState ended, long tookMillis, boolean notarized) {

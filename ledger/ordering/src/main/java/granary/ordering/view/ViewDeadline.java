@@ -1,6 +1,6 @@
 package granary.ordering.view;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.port.Host;
@@ -51,12 +51,12 @@ public final class ViewDeadline {
     /** Any notarization ends the run, however late it is. Otherwise f stalling leaders could prolong a run of slow turns. */
     private int unnotarizedInARow;
 
-    public ViewDeadline(Genesis genesis, NodeId self, Host host, DelayProbe probe) {
-        leastMillis = genesis.timing().viewDeadlineMillis();
-        faults = genesis.ordering().faults();
-        lastTurnMillis = new long[genesis.ordering().size()];
-        grounds = new StretchGrounds(genesis, probe);
-        rounds = new EchoRounds(genesis, self, host);
+    public ViewDeadline(Epoch epoch, NodeId self, Host host, DelayProbe probe) {
+        leastMillis = epoch.timing().viewDeadlineMillis();
+        faults = epoch.ordering().faults();
+        lastTurnMillis = new long[epoch.ordering().size()];
+        grounds = new StretchGrounds(epoch, probe);
+        rounds = new EchoRounds(epoch, self, host);
         byTurnsMillis = leastMillis;
         millis = leastMillis;
     }

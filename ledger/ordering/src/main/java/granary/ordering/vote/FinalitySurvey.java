@@ -61,7 +61,7 @@ public record FinalitySurvey(
 
     /** Returns why the survey does not show a base, if it does not. */
     Optional<String> flaw(Verifier verifier) {
-        Committee executors = verifier.genesis().execution();
+        Committee executors = verifier.epoch().execution();
         Optional<LastFinal> agreed = agreedIn(executors, answers);
         if (agreed.isEmpty()) {
             return Optional.of(
@@ -75,7 +75,7 @@ public record FinalitySurvey(
         boolean holdsBase = base == null
                 ? agreed.get()
                         .block()
-                        .equals(BlockHeader.first(verifier.genesis()).digest())
+                        .equals(BlockHeader.first(verifier.epoch()).digest())
                 : baseIn(verifier, agreed.get(), base).isPresent();
         return holdsBase
                 ? Optional.empty()

@@ -7,7 +7,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.mark.StampRange;
 import granary.protocol.port.Disk;
@@ -56,12 +56,12 @@ public final class JointRecovery {
      */
     public record Report(NodeId node, long certifiedView, boolean whole, Stamp marked) {
         /** Reads a stopped orderer's disk. One that has no vote mark must be given a {@link #freshStamp} first. */
-        public static Report of(Genesis genesis, NodeId node, Disk disk, Stamp marked) {
-            var tree = BlockTree.on(disk, genesis);
+        public static Report of(Epoch epoch, NodeId node, Disk disk, Stamp marked) {
+            var tree = BlockTree.on(disk, epoch);
             long fence = OrderingTable.FENCE.number(disk);
             boolean hasRefilled = fence == 0
                     || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
-            boolean knowsOfNoLoss = DiskHeader.isOn(disk, genesis, node) && OrderingTable.LOSS.number(disk) == 0;
+            boolean knowsOfNoLoss = DiskHeader.isOn(disk, epoch, node) && OrderingTable.LOSS.number(disk) == 0;
             boolean whole = knowsOfNoLoss && StampRange.on(disk).admits(marked) && hasRefilled && !awaitsStart(marked);
             return new Report(node, tree.certificates().highestView(), whole, marked);
         }
@@ -97,7 +97,7 @@ public final class JointRecovery {
     /** The survey must have been made after the reports, and before any orderer started again. */
     public static Plan plan(Verifier verifier, List<Report> reports, FinalitySurvey survey) {
         ChainSegment base = survey.base();
-        return refusal(verifier.genesis().ordering(), reports)
+        return refusal(verifier.epoch().ordering(), reports)
                 .or(() -> survey.flaw(verifier).map(Plan.Refused::new))
                 .orElseGet(() -> new Plan.FenceThrough(
                         Math.max(
@@ -183,8 +183,8 @@ public final class JointRecovery {
      *
      * @param fresh a stamp that no disk admits yet, to be written to the vote mark afterwards
      */
-    public static Writes writes(Genesis genesis, NodeId node, Disk disk, Plan.FenceThrough plan, Stamp fresh) {
-        Writes writes = DiskHeader.of(genesis, node).delete(OrderingTable.LOSS.key());
+    public static Writes writes(Epoch epoch, NodeId node, Disk disk, Plan.FenceThrough plan, Stamp fresh) {
+        Writes writes = DiskHeader.of(epoch, node).delete(OrderingTable.LOSS.key());
         FinalitySurvey survey = plan.survey();
         if (survey != null) {
             ChainReset.to(survey.base(), plan.view(), disk, writes);

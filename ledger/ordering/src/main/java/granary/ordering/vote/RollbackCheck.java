@@ -82,7 +82,7 @@ public final class RollbackCheck {
         this.certificates = certificates;
         this.certified = certified;
         this.passed = passed;
-        orderers = identity.genesis().ordering();
+        orderers = identity.epoch().ordering();
         nonce = host.random().nextLong();
     }
 

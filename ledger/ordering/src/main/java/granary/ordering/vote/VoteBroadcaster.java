@@ -47,7 +47,7 @@ public final class VoteBroadcaster {
         this.activeViews = activeViews;
         this.toSelf = toSelf;
         self = identity.self();
-        peers = identity.genesis().ordering().nodesExcept(self);
+        peers = identity.epoch().ordering().nodesExcept(self);
     }
 
     public void release(Signed<Vote> vote) {

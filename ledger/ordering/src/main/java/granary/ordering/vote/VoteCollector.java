@@ -142,7 +142,7 @@ public final class VoteCollector {
                                 .flatMap(List::stream)
                                 .filter(vote -> vote.statement().choice() == Choice.FINALIZE)
                                 .count()
-                        == verifier.genesis().ordering().size();
+                        == verifier.epoch().ordering().size();
     }
 
     public void prune() {
@@ -156,7 +156,7 @@ public final class VoteCollector {
     }
 
     private void certifyIfEnough(Vote vote, Count count) {
-        int needed = verifier.genesis().ordering().quorum() - count.checked.size();
+        int needed = verifier.epoch().ordering().quorum() - count.checked.size();
         if (count.checking || count.unchecked.size() < needed || !certificates.lacks(vote)) {
             return;
         }
@@ -183,7 +183,7 @@ public final class VoteCollector {
     /** The other orderers are sent both votes, because a leader's turn is skipped only if a quorum skips it. */
     private void markEquivocator(NodeId liar, Evidence.ConflictingVotes evidence) {
         if (!hasEquivocatedLately(liar)) {
-            List<NodeId> others = verifier.genesis().ordering().nodesExcept(liar);
+            List<NodeId> others = verifier.epoch().ordering().nodesExcept(liar);
             host.network().sendToAll(others, new Cast(evidence.first()));
             host.network().sendToAll(others, new Cast(evidence.second()));
         }

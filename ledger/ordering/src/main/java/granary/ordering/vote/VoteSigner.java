@@ -5,7 +5,7 @@ import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.ViewTable;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.mark.VoteMarker;
@@ -59,13 +59,13 @@ public final class VoteSigner {
     }
 
     /** Returns the record of a loss, which keeps a node from signing, across restarts, until it has a new fence. */
-    public static Writes loss(Genesis genesis, NodeId node) {
-        return OrderingTable.LOSS.putNumber(DiskHeader.of(genesis, node), 1);
+    public static Writes loss(Epoch epoch, NodeId node) {
+        return OrderingTable.LOSS.putNumber(DiskHeader.of(epoch, node), 1);
     }
 
     /** An empty disk counts as a loss too, because creating a node writes its disk header. */
     boolean findsLossOnDisk() {
-        return !DiskHeader.isOn(disk, identity.genesis(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
+        return !DiskHeader.isOn(disk, identity.epoch(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
     }
 
     boolean markVouchesForDisk() {
@@ -74,7 +74,7 @@ public final class VoteSigner {
 
     void recordLoss() {
         open = false;
-        disk.sync(loss(identity.genesis(), identity.self()), () -> {});
+        disk.sync(loss(identity.epoch(), identity.self()), () -> {});
     }
 
     /**

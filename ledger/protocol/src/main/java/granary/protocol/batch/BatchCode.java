@@ -6,7 +6,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.erasure.ReedSolomon;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,9 +25,9 @@ public class BatchCode {
     /** All the pieces of a batch, by index, under their root. */
     public record Coded(Bytes batch, Hash root, List<Piece> pieces) {}
 
-    public BatchCode(Genesis genesis) {
-        needed = genesis.piecesNeeded();
-        total = genesis.storage().size();
+    public BatchCode(Epoch epoch) {
+        needed = epoch.piecesNeeded();
+        total = epoch.storage().size();
         code = new ReedSolomon(needed, total);
     }
 

@@ -5,7 +5,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 
 /**
  * A block's position in the chain, its time, and the hash of its contents. Views may be skipped, but heights never are.
@@ -14,8 +14,8 @@ import granary.protocol.genesis.Genesis;
 public record BlockHeader(long view, long height, long parentView, Hash parent, long timeMillis, Hash payload)
         implements Encodable {
     /** Block 0, which is final by definition. Its parent is the network's hash, so no two networks share a block. */
-    public static BlockHeader first(Genesis genesis) {
-        return new BlockHeader(0, 0, 0, genesis.network(), genesis.createdMillis(), Hash.ZERO);
+    public static BlockHeader first(Epoch epoch) {
+        return new BlockHeader(0, 0, 0, epoch.network(), epoch.createdMillis(), Hash.ZERO);
     }
 
     public static BlockHeader read(LayoutReader in) {

@@ -9,7 +9,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
@@ -83,7 +83,7 @@ public final class Disperser {
 
     private final Principal lane;
     private final Signer signer;
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final BatchCode code;
     private final Host host;
     private final Clock clock;
@@ -105,11 +105,11 @@ public final class Disperser {
         this.signer = signer;
         this.host = host;
         this.owner = owner;
-        genesis = verifier.genesis();
+        epoch = verifier.epoch();
         code = verifier.batches().code();
         clock = host.clock();
-        holders = genesis.storage().nodes();
-        periodMillis = ticksPerBatch * genesis.timing().tickMillis();
+        holders = epoch.storage().nodes();
+        periodMillis = ticksPerBatch * epoch.timing().tickMillis();
         nextCutMillis = clock.steadyMillis();
         nextOfferMillis = nextCutMillis;
         intake = new TransactionIntake(
@@ -179,7 +179,7 @@ public final class Disperser {
      */
     private boolean quorumHasRoom() {
         return holders.stream().filter(host.network()::hasRoom).count()
-                >= genesis.storage().quorum();
+                >= epoch.storage().quorum();
     }
 
     private void forgetFinished() {
@@ -218,7 +218,7 @@ public final class Disperser {
 
     /** The cut time always rises, so the same bytes cut twice are two batches. */
     private long nextCutTime() {
-        long backdateMillis = Math.min(BACKDATE_MILLIS, genesis.timing().batchLifetimeMillis() / 8);
+        long backdateMillis = Math.min(BACKDATE_MILLIS, epoch.timing().batchLifetimeMillis() / 8);
         lastCutTimeMillis = Math.max(owner.ledgerMillis() - backdateMillis, lastCutTimeMillis + 1);
         return lastCutTimeMillis;
     }
@@ -229,10 +229,10 @@ public final class Disperser {
                 batch.stream().map(TransactionIntake.Checked::transaction).toList());
         BatchCode.Coded coded = code.encode(bytes);
         int work = batch.stream().mapToInt(TransactionIntake.Checked::work).sum();
-        long expiryMillis = cutMillis + genesis.timing().batchLifetimeMillis();
+        long expiryMillis = cutMillis + epoch.timing().batchLifetimeMillis();
         var header = new BatchHeader(lane, bytes.length, work, coded.root(), cutMillis, expiryMillis);
         try {
-            Signature signature = signer.sign(genesis.bytesToSign(SignedHeader.cut(header.id())));
+            Signature signature = signer.sign(epoch.bytesToSign(SignedHeader.cut(header.id())));
             return Optional.of(new Cut(new SignedHeader(header, signature), coded.pieces()));
         } catch (SignerUnavailableException _) {
             return Optional.empty();
@@ -257,7 +257,7 @@ public final class Disperser {
 
     private void offerOverdue() {
         long nowMillis = clock.steadyMillis();
-        long deadlineMillis = genesis.timing().receiptDeadlineMillis();
+        long deadlineMillis = epoch.timing().receiptDeadlineMillis();
         List<Dispersal> overdue = dispersals.values().stream()
                 .filter(dispersal -> nowMillis - dispersal.sentMillis >= deadlineMillis)
                 .toList();

@@ -234,7 +234,7 @@ final class TransactionIntake {
     }
 
     private @Nullable Fault faultInTime(TransactionId id, long finalMillis, long ledgerMillis) {
-        Timing timing = verifier.genesis().timing();
+        Timing timing = verifier.epoch().timing();
         if (id.closesMillis(timing) <= finalMillis) {
             return Fault.TOO_LATE;
         }

@@ -121,7 +121,7 @@ public final class ChainFollower {
 
     public ChainFollower(
             Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
-        this(verifier, host, pace, verifier.genesis().ordering(), after, next);
+        this(verifier, host, pace, verifier.epoch().ordering(), after, next);
     }
 
     /** Follows the nodes of that layer, which is ordering or execution. */

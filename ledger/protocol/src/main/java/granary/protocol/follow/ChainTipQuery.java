@@ -46,7 +46,7 @@ final class ChainTipQuery {
         this.orderers = orderers;
         this.rose = rose;
         this.nonce = host.random().nextLong();
-        this.tip = BlockHeader.first(verifier.genesis());
+        this.tip = BlockHeader.first(verifier.epoch());
     }
 
     BlockHeader tip() {

@@ -33,8 +33,8 @@ public final class LedgerTimeWait implements Machine {
         this.host = host;
         this.spanMillis = spanMillis;
         this.done = done;
-        orderers = verifier.genesis().ordering();
-        tipQuery = new ChainTipQuery(verifier, host, verifier.genesis().ordering(), () -> {});
+        orderers = verifier.epoch().ordering();
+        tipQuery = new ChainTipQuery(verifier, host, verifier.epoch().ordering(), () -> {});
     }
 
     @Override

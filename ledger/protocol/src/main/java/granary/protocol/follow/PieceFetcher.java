@@ -82,7 +82,7 @@ public final class PieceFetcher {
         this.verifier = verifier;
         this.host = host;
         code = verifier.batches().code();
-        storage = verifier.genesis().storage();
+        storage = verifier.epoch().storage();
         retryMillis = new long[storage.size()];
         answerMillis = new long[storage.size()];
         awaitedBy = new int[storage.size()];

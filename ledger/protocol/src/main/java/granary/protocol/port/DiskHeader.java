@@ -2,7 +2,7 @@ package granary.protocol.port;
 
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,19 +34,19 @@ public final class DiskHeader {
 
     private DiskHeader() {}
 
-    public static Writes of(Genesis genesis, NodeId node) {
-        return new Writes().put(KEY, owner(genesis, node));
+    public static Writes of(Epoch epoch, NodeId node) {
+        return new Writes().put(KEY, owner(epoch, node));
     }
 
     /** Throws if the disk is another node's, or in an unknown format. Neither case counts as lost data. */
-    public static boolean isOn(Disk disk, Genesis genesis, NodeId node) {
-        return isOn(disk::get, genesis, node);
+    public static boolean isOn(Disk disk, Epoch epoch, NodeId node) {
+        return isOn(disk::get, epoch, node);
     }
 
     /** Makes the same check through any key lookup. */
-    public static boolean isOn(Lookup lookUp, Genesis genesis, NodeId node) {
+    public static boolean isOn(Lookup lookUp, Epoch epoch, NodeId node) {
         byte[] stored = lookUp.get(KEY);
-        if (stored != null && !decode(stored).equals(new Owner(genesis.network(), node))) {
+        if (stored != null && !decode(stored).equals(new Owner(epoch.network(), node))) {
             throw new IllegalStateException("this data folder belongs to another node or network, not to " + node);
         }
         return stored != null;
@@ -56,9 +56,9 @@ public final class DiskHeader {
      * Returns the one write that brings an older disk to this format, or empty if none is needed. It must be synced
      * before anything else is written, so that the older release refuses the disk from then on.
      */
-    public static Optional<Writes> upgradeOf(Lookup lookUp, Genesis genesis, NodeId node) {
-        return isOn(lookUp, genesis, node) && !Arrays.equals(lookUp.get(KEY), owner(genesis, node))
-                ? Optional.of(of(genesis, node))
+    public static Optional<Writes> upgradeOf(Lookup lookUp, Epoch epoch, NodeId node) {
+        return isOn(lookUp, epoch, node) && !Arrays.equals(lookUp.get(KEY), owner(epoch, node))
+                ? Optional.of(of(epoch, node))
                 : Optional.empty();
     }
 
@@ -77,10 +77,10 @@ public final class DiskHeader {
         });
     }
 
-    private static byte[] owner(Genesis genesis, NodeId node) {
+    private static byte[] owner(Epoch epoch, NodeId node) {
         return new LayoutWriter()
                 .i32(FORMAT)
-                .put(genesis.network())
+                .put(epoch.network())
                 .text(node.toString())
                 .toArray();
     }

@@ -2,6 +2,7 @@ package granary.protocol.port;
 
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signable;
@@ -27,8 +28,12 @@ public record NodeIdentity(NodeId self, Signer signer, Verifier verifier, boolea
         return verifier.genesis();
     }
 
+    public Epoch epoch() {
+        return verifier.epoch();
+    }
+
     public Signature sign(Signable statement) {
-        return signer.sign(genesis().bytesToSign(statement));
+        return signer.sign(epoch().bytesToSign(statement));
     }
 
     public <S extends Signable> Signed<S> signed(S statement) {

@@ -2,7 +2,7 @@ package granary.protocol.register;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 
 /**
  * The register's counters for one member: its entries, accounts and holds. Every member has one from genesis on.
@@ -23,9 +23,9 @@ public record MemberBook(int member, long entries, int accounts, int holds, long
     }
 
     /** The lowest number above all its accounts so far that this member may open. */
-    public long nextAccount(Genesis genesis) {
+    public long nextAccount(Epoch epoch) {
         long lowest = highestAccount + 1;
-        return lowest + Math.floorMod(member - lowest, genesis.members().size());
+        return lowest + Math.floorMod(member - lowest, epoch.members().size());
     }
 
     public MemberBook withAccount(long number) {

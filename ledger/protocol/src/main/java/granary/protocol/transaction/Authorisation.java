@@ -10,7 +10,7 @@ import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,18 +33,18 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
     }
 
     /** Signs once, and returns an authorisation for each body, in order. */
-    public static List<Authorisation> sign(Genesis genesis, Signer signer, List<Hash> bodyHashes) {
-        return sign(Signable.Kind.TRANSACTIONS, genesis, signer, bodyHashes);
+    public static List<Authorisation> sign(Epoch epoch, Signer signer, List<Hash> bodyHashes) {
+        return sign(Signable.Kind.TRANSACTIONS, epoch, signer, bodyHashes);
     }
 
     /** Signs the claims of those bodies with their member's key, once, and returns an authorisation for each. */
-    public static List<Authorisation> signClaims(Genesis genesis, Signer signer, List<Hash> bodyHashes) {
-        return sign(Signable.Kind.CLAIMS, genesis, signer, bodyHashes);
+    public static List<Authorisation> signClaims(Epoch epoch, Signer signer, List<Hash> bodyHashes) {
+        return sign(Signable.Kind.CLAIMS, epoch, signer, bodyHashes);
     }
 
-    private static List<Authorisation> sign(Signable.Kind kind, Genesis genesis, Signer signer, List<Hash> bodyHashes) {
+    private static List<Authorisation> sign(Signable.Kind kind, Epoch epoch, Signer signer, List<Hash> bodyHashes) {
         var tree = new MerkleTree(bodyHashes);
-        Signature signature = signer.sign(genesis.bytesToSign(new Signable.About(kind, tree.root())));
+        Signature signature = signer.sign(epoch.bytesToSign(new Signable.About(kind, tree.root())));
         return IntStream.range(0, bodyHashes.size())
                 .mapToObj(index -> new Authorisation(signature, index, bodyHashes.size(), tree.path(index)))
                 .toList();

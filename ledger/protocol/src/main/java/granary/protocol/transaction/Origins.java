@@ -1,6 +1,6 @@
 package granary.protocol.transaction;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import java.util.OptionalInt;
 
 /**
@@ -20,8 +20,8 @@ public final class Origins {
     }
 
     /** The member that this origin is, if it is one. */
-    public static OptionalInt member(long origin, Genesis genesis) {
-        return origin >= FIRST_MEMBER && origin < ofMember(genesis.members().size())
+    public static OptionalInt member(long origin, Epoch epoch) {
+        return origin >= FIRST_MEMBER && origin < ofMember(epoch.members().size())
                 ? OptionalInt.of((int) (origin - FIRST_MEMBER))
                 : OptionalInt.empty();
     }

@@ -7,7 +7,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,15 +61,15 @@ public final class Transaction {
     }
 
     /** Signs a body that has this one signer, with a signature of its own. */
-    public static Transaction signAlone(Genesis genesis, TransactionBody body, Signer signer) {
-        return of(body, Authorisation.sign(genesis, signer, List.of(body.hash())));
+    public static Transaction signAlone(Epoch epoch, TransactionBody body, Signer signer) {
+        return of(body, Authorisation.sign(epoch, signer, List.of(body.hash())));
     }
 
     /** Signs up to 128 bodies that all name these signers, in this order. Each signer signs once for them all. */
-    public static List<Transaction> signTogether(Genesis genesis, List<TransactionBody> bodies, List<Signer> signers) {
+    public static List<Transaction> signTogether(Epoch epoch, List<TransactionBody> bodies, List<Signer> signers) {
         List<Hash> hashes = bodies.stream().map(TransactionBody::hash).toList();
         List<List<Authorisation>> bySigner = signers.stream()
-                .map(signer -> Authorisation.sign(genesis, signer, hashes))
+                .map(signer -> Authorisation.sign(epoch, signer, hashes))
                 .toList();
         var signed = new ArrayList<Transaction>(bodies.size());
         for (int index = 0; index < bodies.size(); index++) {

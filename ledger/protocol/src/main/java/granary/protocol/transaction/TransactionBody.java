@@ -8,7 +8,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,19 +78,19 @@ public record TransactionBody(
     }
 
     public static TransactionBody transfer(
-            Genesis genesis, TransactionId id, PublicKey payer, Operation.Transfer transfer, Bytes memo) {
-        return new TransactionBody(networkTag(genesis), id, transfer.from(), List.of(payer), List.of(transfer), memo);
+            Epoch epoch, TransactionId id, PublicKey payer, Operation.Transfer transfer, Bytes memo) {
+        return new TransactionBody(networkTag(epoch), id, transfer.from(), List.of(payer), List.of(transfer), memo);
     }
 
     /** Creates a note: a body that only uses the claim's keys. The member's key is its signer. */
-    public static TransactionBody note(Genesis genesis, TransactionId id, Claim claim) {
+    public static TransactionBody note(Epoch epoch, TransactionId id, Claim claim) {
         long origin = Origins.ofMember(claim.member());
         return new TransactionBody(
-                networkTag(genesis), id, origin, List.of(claim.memberKey()), List.of(), "", Bytes.EMPTY, claim);
+                networkTag(epoch), id, origin, List.of(claim.memberKey()), List.of(), "", Bytes.EMPTY, claim);
     }
 
-    public static int networkTag(Genesis genesis) {
-        return (int) (genesis.network().word0() >>> 32);
+    public static int networkTag(Epoch epoch) {
+        return (int) (epoch.network().word0() >>> 32);
     }
 
     public static TransactionBody read(LayoutReader in) {

@@ -12,7 +12,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Authorisation;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchVerifier {
     private static final int RECENT_SLOTS = 256;
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final SignatureScheme scheme;
     private final BatchCode code;
 
@@ -41,13 +41,13 @@ public final class BatchVerifier {
      * once.
      */
     private record Authority(Signable statement, PublicKey key, Signature signature) {
-        SignatureClaim claimIn(Genesis genesis) {
-            return new SignatureClaim(key, Bytes.wrap(genesis.bytesToSign(statement)), signature);
+        SignatureClaim claimIn(Epoch epoch) {
+            return new SignatureClaim(key, Bytes.wrap(epoch.bytesToSign(statement)), signature);
         }
     }
 
-    BatchVerifier(Genesis genesis, SignatureScheme scheme, BatchCode code) {
-        this.genesis = genesis;
+    BatchVerifier(Epoch epoch, SignatureScheme scheme, BatchCode code) {
+        this.epoch = epoch;
         this.scheme = scheme;
         this.code = code;
     }
@@ -153,7 +153,7 @@ public final class BatchVerifier {
      */
     private @Nullable Fault collectClaims(
             Iterator<Transaction> transactions, List<SignatureClaim> claims, Consumer<Transaction> seen) {
-        int networkTag = TransactionBody.networkTag(genesis);
+        int networkTag = TransactionBody.networkTag(epoch);
         var joins = new MerkleJoinCache();
         var recent = new Authority[RECENT_SLOTS];
         while (transactions.hasNext()) {
@@ -189,7 +189,7 @@ public final class BatchVerifier {
     private void addUnlessRecent(Authority authority, Authority[] recent, List<SignatureClaim> claims) {
         int slot = authority.signature().bytes()[0] & (RECENT_SLOTS - 1);
         if (!authority.equals(recent[slot])) {
-            claims.add(authority.claimIn(genesis));
+            claims.add(authority.claimIn(epoch));
             recent[slot] = authority;
         }
     }

@@ -6,7 +6,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies single signatures and quorum certificates against one committee. Each method returns the fault that it
  * found, or null.
  */
-record CommitteeVerifier(Genesis genesis, Committee committee, SignatureScheme scheme) {
+record CommitteeVerifier(Epoch epoch, Committee committee, SignatureScheme scheme) {
     CommitteeVerifier {
         scheme.expect(
                 IntStream.range(0, committee.size()).mapToObj(committee::key).toList());
@@ -33,7 +33,7 @@ record CommitteeVerifier(Genesis genesis, Committee committee, SignatureScheme s
         if (!committee.has(signer)) {
             return Fault.UNKNOWN_SIGNER;
         }
-        boolean valid = scheme.verify(committee.key(signer), genesis.bytesToSign(statement), signature);
+        boolean valid = scheme.verify(committee.key(signer), epoch.bytesToSign(statement), signature);
         return valid ? null : Fault.BAD_SIGNATURE;
     }
 
@@ -51,7 +51,7 @@ record CommitteeVerifier(Genesis genesis, Committee committee, SignatureScheme s
         for (int i = 0; i < statements.size(); i++) {
             Signed<S> signed = statements.get(i);
             if (committee.has(signed.signer()) && !forgers.has(signed.signer())) {
-                var message = Bytes.wrap(genesis.bytesToSign(signed.statement()));
+                var message = Bytes.wrap(epoch.bytesToSign(signed.statement()));
                 claims.add(new SignatureClaim(committee.key(signed.signer()), message, signed.signature()));
                 joint.set(i);
             }
@@ -89,7 +89,7 @@ record CommitteeVerifier(Genesis genesis, Committee committee, SignatureScheme s
 
     /** The signers must be in the committee. */
     List<SignatureClaim> claims(Signable statement, List<CommitteeSignatures.Entry> entries) {
-        var message = Bytes.wrap(genesis.bytesToSign(statement));
+        var message = Bytes.wrap(epoch.bytesToSign(statement));
         return entries.stream()
                 .map(entry -> new SignatureClaim(committee.key(entry.signer()), message, entry.signature()))
                 .toList();

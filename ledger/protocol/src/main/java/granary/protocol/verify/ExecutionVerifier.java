@@ -4,7 +4,7 @@ import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.SignatureScheme;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Attestation;
@@ -25,8 +25,8 @@ public final class ExecutionVerifier {
     private final CommitteeVerifier execution;
     private final OrderingVerifier ordering;
 
-    ExecutionVerifier(Genesis genesis, SignatureScheme scheme, OrderingVerifier ordering) {
-        this.execution = new CommitteeVerifier(genesis, genesis.execution(), scheme);
+    ExecutionVerifier(Epoch epoch, SignatureScheme scheme, OrderingVerifier ordering) {
+        this.execution = new CommitteeVerifier(epoch, epoch.execution(), scheme);
         this.ordering = ordering;
     }
 

@@ -8,7 +8,7 @@ import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.SignatureScheme;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class OrderingVerifier {
     private final CommitteeVerifier ordering;
 
-    OrderingVerifier(Genesis genesis, SignatureScheme scheme) {
-        ordering = new CommitteeVerifier(genesis, genesis.ordering(), scheme);
+    OrderingVerifier(Epoch epoch, SignatureScheme scheme) {
+        ordering = new CommitteeVerifier(epoch, epoch.ordering(), scheme);
     }
 
     public Verdict<Signed<Vote>> vote(Signed<Vote> vote) {

@@ -1,6 +1,6 @@
 package granary.protocol.verify;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.OutcomeProof;
@@ -15,12 +15,12 @@ import java.util.Optional;
  * same rule.
  */
 public final class OutcomeVerifier {
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final CommitteeVerifier executors;
     private final ExecutionVerifier execution;
 
     OutcomeVerifier(CommitteeVerifier executors, ExecutionVerifier execution) {
-        this.genesis = executors.genesis();
+        this.epoch = executors.epoch();
         this.executors = executors;
         this.execution = execution;
     }
@@ -56,7 +56,7 @@ public final class OutcomeVerifier {
         return key.sharesIdWith(receipt.key())
                 && !key.equals(receipt.key())
                 && receipt.outcome().usesId()
-                && receipt.seal().timeMillis() > key.id().closesMillis(genesis.timing());
+                && receipt.seal().timeMillis() > key.id().closesMillis(epoch.timing());
     }
 
     private boolean isAbout(TransactionKey key, OutcomeProof proof) {

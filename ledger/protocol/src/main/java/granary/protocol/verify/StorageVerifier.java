@@ -8,7 +8,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import java.util.ArrayList;
@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  * the ordering layer can use it.
  */
 public final class StorageVerifier {
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final SignatureScheme scheme;
     private final CommitteeVerifier storage;
 
-    StorageVerifier(Genesis genesis, SignatureScheme scheme) {
-        this.genesis = genesis;
+    StorageVerifier(Epoch epoch, SignatureScheme scheme) {
+        this.epoch = epoch;
         this.scheme = scheme;
-        storage = new CommitteeVerifier(genesis, genesis.storage(), scheme);
-        scheme.expect(genesis.lanes().stream().map(genesis::keyOf).toList());
+        storage = new CommitteeVerifier(epoch, epoch.storage(), scheme);
+        scheme.expect(epoch.lanes().stream().map(epoch::keyOf).toList());
     }
 
     public Verdict<SignedHeader> header(SignedHeader signed) {
@@ -65,7 +65,7 @@ public final class StorageVerifier {
     }
 
     private @Nullable Fault faultIn(AvailabilityCertificate certificate) {
-        if (certificate.isOversized(genesis.storage())) {
+        if (certificate.isOversized(epoch.storage())) {
             return Fault.MALFORMED;
         }
         List<Hash> table = certificate.table();
@@ -81,14 +81,14 @@ public final class StorageVerifier {
             claims.add(claimOf(signed));
         }
         for (AvailabilityCertificate.Group group : certificate.groups()) {
-            if (!genesis.storage().has(group.holders().entries().getLast().signer())) {
+            if (!epoch.storage().has(group.holders().entries().getLast().signer())) {
                 return Fault.UNKNOWN_SIGNER;
             }
             Signable held =
                     Acknowledgement.held(group.names().stream().map(table::get).toList());
             claims.addAll(storage.claims(held, group.holders().entries()));
         }
-        int quorum = genesis.storage().quorum();
+        int quorum = epoch.storage().quorum();
         if (certificate.certified().stream().anyMatch(batch -> batch.holders().size() < quorum)) {
             return Fault.TOO_FEW_SIGNATURES;
         }
@@ -96,17 +96,17 @@ public final class StorageVerifier {
     }
 
     private @Nullable Fault faultInForm(BatchHeader header) {
-        if (!genesis.hasLane(header.disperser())) {
+        if (!epoch.hasLane(header.disperser())) {
             return Fault.UNKNOWN_SIGNER;
         }
-        return header.expiryMillis() - header.cutMillis() > genesis.timing().batchLifetimeMillis()
+        return header.expiryMillis() - header.cutMillis() > epoch.timing().batchLifetimeMillis()
                 ? Fault.BAD_LIFETIME
                 : null;
     }
 
     private SignatureClaim claimOf(SignedHeader signed) {
         BatchHeader header = signed.header();
-        var message = Bytes.wrap(genesis.bytesToSign(SignedHeader.cut(header.id())));
-        return new SignatureClaim(genesis.keyOf(header.disperser()), message, signed.signature());
+        var message = Bytes.wrap(epoch.bytesToSign(SignedHeader.cut(header.id())));
+        return new SignatureClaim(epoch.keyOf(header.disperser()), message, signed.signature());
     }
 }

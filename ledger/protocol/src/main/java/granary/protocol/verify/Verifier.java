@@ -5,6 +5,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.stream.Collector;
 
 /** The entry point to all verification for one network, with one verifier for each kind of signed data or proof. */
 public final class Verifier {
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final StorageVerifier storage;
     private final OrderingVerifier ordering;
     private final ExecutionVerifier execution;
@@ -23,23 +24,27 @@ public final class Verifier {
     private final StatementVerifier statements;
     private final BatchVerifier batches;
 
-    public Verifier(Genesis genesis, SignatureScheme scheme) {
-        this(genesis, scheme, new BatchCode(genesis));
+    public Verifier(Epoch epoch, SignatureScheme scheme) {
+        this(epoch, scheme, new BatchCode(epoch));
     }
 
-    public Verifier(Genesis genesis, SignatureScheme scheme, BatchCode code) {
-        this.genesis = genesis;
-        storage = new StorageVerifier(genesis, scheme);
-        ordering = new OrderingVerifier(genesis, scheme);
-        execution = new ExecutionVerifier(genesis, scheme, ordering);
-        outcomes = new OutcomeVerifier(new CommitteeVerifier(genesis, genesis.execution(), scheme), execution);
+    public Verifier(Epoch epoch, SignatureScheme scheme, BatchCode code) {
+        this.epoch = epoch;
+        storage = new StorageVerifier(epoch, scheme);
+        ordering = new OrderingVerifier(epoch, scheme);
+        execution = new ExecutionVerifier(epoch, scheme, ordering);
+        outcomes = new OutcomeVerifier(new CommitteeVerifier(epoch, epoch.execution(), scheme), execution);
         register = new RegisterVerifier(execution);
         statements = new StatementVerifier(execution, register);
-        batches = new BatchVerifier(genesis, scheme, code);
+        batches = new BatchVerifier(epoch, scheme, code);
     }
 
     public Genesis genesis() {
-        return genesis;
+        return epoch.genesis();
+    }
+
+    public Epoch epoch() {
+        return epoch;
     }
 
     public StorageVerifier storage() {
@@ -120,7 +125,7 @@ public final class Verifier {
 
     /** Returns the pieces, if they are just enough distinct ones of a batch that its disperser has signed. */
     private Optional<List<Verified<Piece>>> signedPieces(Evidence.VoidBatch evidence) {
-        if (evidence.pieces().size() != genesis.piecesNeeded()
+        if (evidence.pieces().size() != epoch.piecesNeeded()
                 || !storage.header(evidence.signedHeader()).holds()) {
             return Optional.empty();
         }
@@ -130,6 +135,6 @@ public final class Verifier {
                 byIndex.put(piece.index(), verified);
             }
         }
-        return byIndex.size() == genesis.piecesNeeded() ? Optional.of(List.copyOf(byIndex.values())) : Optional.empty();
+        return byIndex.size() == epoch.piecesNeeded() ? Optional.of(List.copyOf(byIndex.values())) : Optional.empty();
     }
 }

@@ -104,7 +104,7 @@ final class ChallengeAnswerer {
     private Runnable attempt(List<Asked> batch) {
         try {
             LinkProof proof = LinkProof.sign(
-                    links.genesis(),
+                    links.epoch(),
                     member,
                     certificate,
                     batch.stream().map(Asked::challenge).toList());

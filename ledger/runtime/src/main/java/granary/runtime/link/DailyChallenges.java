@@ -4,7 +4,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import java.time.Duration;
 import java.util.List;
@@ -16,13 +16,13 @@ import java.util.List;
 final class DailyChallenges {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Signer node;
     private long cachedDay;
     private List<Hash> cached = List.of();
 
-    DailyChallenges(Genesis genesis, Signer node) {
-        this.genesis = genesis;
+    DailyChallenges(Epoch epoch, Signer node) {
+        this.epoch = epoch;
         this.node = node;
     }
 
@@ -40,6 +40,6 @@ final class DailyChallenges {
         var statement = new Signable.About(
                 Signable.Kind.LINK,
                 HashDomain.LEAF.hash(new LayoutWriter().i64(day).toArray()));
-        return HashDomain.LEAF.hash(node.sign(genesis.bytesToSign(statement)));
+        return HashDomain.LEAF.hash(node.sign(epoch.bytesToSign(statement)));
     }
 }

@@ -3,7 +3,7 @@ package granary.runtime.link;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Peer;
 import granary.runtime.monitor.PrintableText;
 import io.netty.channel.Channel;
@@ -100,12 +100,12 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     private MemberChallenge challenge(ClientId client, Certificate shown, Runnable admit) {
-        Genesis genesis = links.genesis();
-        PublicKey key = genesis.members().get(client.member()).clientKey();
+        Epoch epoch = links.epoch();
+        PublicKey key = epoch.members().get(client.member()).clientKey();
         List<Hash> accepted = links.challenges().at(System.currentTimeMillis());
         return new MemberChallenge(
                 accepted.getFirst(),
-                proof -> proof.answersAny(accepted, genesis, key, shown),
+                proof -> proof.answersAny(accepted, epoch, key, shown),
                 admit,
                 () -> failed.accept("it has a certificate of " + client + ", whose key did not answer the challenge"));
     }

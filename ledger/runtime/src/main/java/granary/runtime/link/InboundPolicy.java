@@ -1,7 +1,7 @@
 package granary.runtime.link;
 
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Peer;
 import granary.protocol.port.Network;
 import granary.protocol.wire.Direction;
@@ -16,9 +16,9 @@ record InboundPolicy(End self) {
     private static final int CERTIFICATE_FRAME_BYTES = 64 << 10;
 
     /** The key says what a process is, to itself as it does to its peers. */
-    static InboundPolicy of(Genesis genesis, PublicKey key) {
-        return new InboundPolicy(genesis.nodes().stream()
-                .filter(node -> genesis.keyOf(node).equals(key))
+    static InboundPolicy of(Epoch epoch, PublicKey key) {
+        return new InboundPolicy(epoch.nodes().stream()
+                .filter(node -> epoch.keyOf(node).equals(key))
                 .map(End::of)
                 .findFirst()
                 .orElse(End.MEMBER));

@@ -7,7 +7,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import java.security.cert.Certificate;
 import java.util.List;
@@ -34,8 +34,8 @@ record LinkProof(List<Hash> challenges, Signature signature) {
     }
 
     /** This may block, or throw, if the key is in an HSM. */
-    static LinkProof sign(Genesis genesis, Signer member, Certificate link, List<Hash> challenges) {
-        return new LinkProof(challenges, member.sign(genesis.bytesToSign(new Statement(link, challenges))));
+    static LinkProof sign(Epoch epoch, Signer member, Certificate link, List<Hash> challenges) {
+        return new LinkProof(challenges, member.sign(epoch.bytesToSign(new Statement(link, challenges))));
     }
 
     /** The length of a proof whose first byte is this count. */
@@ -55,8 +55,8 @@ record LinkProof(List<Hash> challenges, Signature signature) {
                 .toArray();
     }
 
-    boolean answersAny(List<Hash> accepted, Genesis genesis, PublicKey member, Certificate link) {
+    boolean answersAny(List<Hash> accepted, Epoch epoch, PublicKey member, Certificate link) {
         return accepted.stream().anyMatch(challenges::contains)
-                && Ed25519.SCHEME.verify(member, genesis.bytesToSign(new Statement(link, challenges)), signature);
+                && Ed25519.SCHEME.verify(member, epoch.bytesToSign(new Statement(link, challenges)), signature);
     }
 }

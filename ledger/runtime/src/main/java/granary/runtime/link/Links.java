@@ -3,7 +3,7 @@ package granary.runtime.link;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -41,7 +41,7 @@ public final class Links implements Network {
     private static final ClassValue<String> RECEIVED_BYTES_OF_KIND = namedByKind("received_bytes.");
 
     private final EventLoop loop;
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Tls tls;
     private final @Nullable ChallengeAnswerer answerer;
     private final DailyChallenges challenges;
@@ -66,26 +66,26 @@ public final class Links implements Network {
     /** The executor runs the handshakes' cryptography. */
     public Links(
             EventLoop loop,
-            Genesis genesis,
+            Epoch epoch,
             Signer signer,
             Executor handshakes,
             ConnectionHook hook,
             Monitor monitor,
             LinkListener listener) {
         this.loop = loop;
-        this.genesis = genesis;
+        this.epoch = epoch;
         this.hook = hook;
         this.monitor = monitor;
         this.listener = listener;
-        admission = InboundPolicy.of(genesis, signer.publicKey());
-        tls = new Tls(genesis, signer, handshakes);
+        admission = InboundPolicy.of(epoch, signer.publicKey());
+        tls = new Tls(epoch, signer, handshakes);
         boolean isMember =
-                genesis.members().stream().anyMatch(member -> member.clientKey().equals(signer.publicKey()));
+                epoch.members().stream().anyMatch(member -> member.clientKey().equals(signer.publicKey()));
         answerer = isMember ? new ChallengeAnswerer(this, signer, tls.certificate()) : null;
-        challenges = new DailyChallenges(genesis, signer);
+        challenges = new DailyChallenges(epoch, signer);
         memoryLimit = new InboundMemoryLimit(() -> loop.execute(this::makeRoomIfDue));
         memberTurns = LinkScheduler.ordinary(loop);
-        holderTurns = LinkScheduler.keepingUp(loop, genesis.storage().size());
+        holderTurns = LinkScheduler.keepingUp(loop, epoch.storage().size());
     }
 
     /**
@@ -100,9 +100,9 @@ public final class Links implements Network {
         if (acceptor != null) {
             acceptor.open();
         }
-        genesis.nodes().stream()
+        epoch.nodes().stream()
                 .filter(dialed)
-                .forEach(node -> new Dialer(this, node, genesis.seat(node), Dialer::lookUp).dial());
+                .forEach(node -> new Dialer(this, node, epoch.seat(node), Dialer::lookUp).dial());
     }
 
     /**
@@ -168,7 +168,7 @@ public final class Links implements Network {
 
     /** The nodes whose links are up. */
     public Set<NodeId> nodes() {
-        return genesis.nodes().stream().filter(links::containsKey).collect(Collectors.toSet());
+        return epoch.nodes().stream().filter(links::containsKey).collect(Collectors.toSet());
     }
 
     /** Counts the links to nodes and to clients alike. */
@@ -198,8 +198,8 @@ public final class Links implements Network {
         return challenges;
     }
 
-    Genesis genesis() {
-        return genesis;
+    Epoch epoch() {
+        return epoch;
     }
 
     /** Returns null for a node, which is not challenged. Its key is a file, so whoever can have it sign has the key itself. */

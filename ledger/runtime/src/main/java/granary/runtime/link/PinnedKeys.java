@@ -3,7 +3,7 @@ package granary.runtime.link;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import java.net.Socket;
@@ -37,13 +37,13 @@ final class PinnedKeys extends X509ExtendedTrustManager {
         this.dialed = dialed;
     }
 
-    PinnedKeys(Genesis genesis) {
-        network = genesis.network();
+    PinnedKeys(Epoch epoch) {
+        network = epoch.network();
         owners = new HashMap<>();
         dialed = null;
-        genesis.nodes().forEach(node -> owners.put(genesis.seat(node).key(), node));
-        for (int member = 0; member < genesis.members().size(); member++) {
-            owners.put(genesis.members().get(member).clientKey(), new ClientId(member, 0));
+        epoch.nodes().forEach(node -> owners.put(epoch.seat(node).key(), node));
+        for (int member = 0; member < epoch.members().size(); member++) {
+            owners.put(epoch.members().get(member).clientKey(), new ClientId(member, 0));
         }
     }
 

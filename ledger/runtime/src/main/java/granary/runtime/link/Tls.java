@@ -1,7 +1,7 @@
 package granary.runtime.link;
 
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import io.netty.buffer.ByteBufAllocator;
@@ -46,12 +46,12 @@ final class Tls {
     private final String protocol;
     private final Executor handshakes;
 
-    Tls(Genesis genesis, Signer signer, Executor handshakes) {
+    Tls(Epoch epoch, Signer signer, Executor handshakes) {
         this.handshakes = handshakes;
-        pinned = new PinnedKeys(genesis);
-        protocol = protocolOf(genesis);
+        pinned = new PinnedKeys(epoch);
+        protocol = protocolOf(epoch);
         try {
-            own = LinkKey.vouchedForBy(signer, genesis.network());
+            own = LinkKey.vouchedForBy(signer, epoch.network());
             keys = managerOf(own);
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("this Java cannot make a key for TLS", e);
@@ -59,8 +59,8 @@ final class Tls {
         listening = finish(SslContextBuilder.forServer(keys), pinned);
     }
 
-    static String protocolOf(Genesis genesis) {
-        return "granary/" + Genesis.PROTOCOL_VERSION + "." + REVISION + "/" + genesis.network();
+    static String protocolOf(Epoch epoch) {
+        return "granary/" + Epoch.PROTOCOL_VERSION + "." + REVISION + "/" + epoch.network();
     }
 
     /** All contexts share this. Given the bare key, Netty would encrypt it into a new key store for each, in 9 ms. */

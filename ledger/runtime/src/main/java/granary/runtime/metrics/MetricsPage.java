@@ -1,7 +1,7 @@
 package granary.runtime.metrics;
 
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
@@ -21,7 +21,7 @@ final class MetricsPage {
 
     private final Exposition page = new Exposition();
     private final ObservedNode node;
-    private final Genesis genesis;
+    private final Epoch epoch;
 
     record Space(long freeBytes, long totalBytes) {}
 
@@ -33,7 +33,7 @@ final class MetricsPage {
 
     private MetricsPage(ObservedNode node) {
         this.node = node;
-        genesis = node.identity().genesis();
+        epoch = node.identity().epoch();
     }
 
     static String of(ObservedNode node, MetricDefinitions catalogue, Findings findings) {
@@ -58,7 +58,7 @@ final class MetricsPage {
                 .sample(
                         1,
                         "network",
-                        genesis.name(),
+                        epoch.name(),
                         "node",
                         self.toString(),
                         "layer",
@@ -92,7 +92,7 @@ final class MetricsPage {
         page.gauge(
                         "granary_least_view_deadline_seconds",
                         "How long genesis gives a leader while the network is timely.")
-                .seconds(genesis.timing().viewDeadlineMillis());
+                .seconds(epoch.timing().viewDeadlineMillis());
     }
 
     private void peerStatuses(Map<NodeId, State> states) {
@@ -152,7 +152,7 @@ final class MetricsPage {
     private void byLayer(String name, String help, ToLongFunction<Committee> measure) {
         page.gauge(name, help);
         for (Layer layer : Layer.values()) {
-            page.sample(measure.applyAsLong(genesis.committee(layer)), "layer", layer.toString());
+            page.sample(measure.applyAsLong(epoch.committee(layer)), "layer", layer.toString());
         }
     }
 

@@ -1,6 +1,6 @@
 package granary.storage.accept;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Clock;
@@ -21,13 +21,13 @@ public final class AbsenceDetector {
      */
     private static final long TOGETHER_MILLIS = 15_000;
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Clock clock;
     private final Runnable wasAway;
     private final Map<NodeId, Long> brokenMillis = new HashMap<>();
 
-    public AbsenceDetector(Genesis genesis, Clock clock, Runnable wasAway) {
-        this.genesis = genesis;
+    public AbsenceDetector(Epoch epoch, Clock clock, Runnable wasAway) {
+        this.epoch = epoch;
         this.clock = clock;
         this.wasAway = wasAway;
     }
@@ -46,6 +46,6 @@ public final class AbsenceDetector {
         long broken = brokenMillis.keySet().stream()
                 .filter(peer -> peer.layer() == layer)
                 .count();
-        return 2 * broken >= genesis.committee(layer).size();
+        return 2 * broken >= epoch.committee(layer).size();
     }
 }

@@ -57,7 +57,7 @@ public final class Acknowledger {
         this.pieceStore = pieceStore;
         this.readiness = readiness;
         this.loneAcknowledgements = loneAcknowledgements;
-        orderers = identity.genesis().ordering().nodes();
+        orderers = identity.epoch().ordering().nodes();
     }
 
     public void onDurable(List<SignedHeader> batches) {
@@ -125,7 +125,7 @@ public final class Acknowledger {
     private void keepTicking() {
         if (!ticking && !(unsigned.isEmpty() && outstanding.isEmpty())) {
             ticking = true;
-            TickPhase.ACKNOWLEDGE.schedule(identity.genesis().timing().tickMillis(), host.clock(), () -> {
+            TickPhase.ACKNOWLEDGE.schedule(identity.epoch().timing().tickMillis(), host.clock(), () -> {
                 ticking = false;
                 signIfAllowed();
                 resendOneIfOverdue();
@@ -140,7 +140,7 @@ public final class Acknowledger {
             outstanding.remove();
         }
         // This node follows the chain at a relaxed pace, and hears of a block about one deadline after the client.
-        long overdueMillis = 2 * identity.genesis().timing().receiptDeadlineMillis();
+        long overdueMillis = 2 * identity.epoch().timing().receiptDeadlineMillis();
         if (!outstanding.isEmpty()
                 && host.clock().steadyMillis() - outstanding.getFirst().sentMillis() >= overdueMillis) {
             Outstanding overdue = outstanding.remove();

@@ -5,7 +5,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.dispersal.Suspension;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.limit.TokenBucket;
@@ -59,10 +59,10 @@ public final class LaneQuotas {
         /** The lane's weight in the last chain segment that this node followed. */
         int orderedWeight;
 
-        Quota(Genesis genesis, Principal lane, long nowMillis) {
-            reservedWeight = reservedPerSecond(genesis, lane) * genesis.timing().receiptDeadlineMillis() / 1000;
+        Quota(Epoch epoch, Principal lane, long nowMillis) {
+            reservedWeight = reservedPerSecond(epoch, lane) * epoch.timing().receiptDeadlineMillis() / 1000;
             // A lane may send one thin batch a tick, and a fifth more so that delayed batches can catch up.
-            long perSecond = Math.ceilDiv(1200, genesis.timing().tickMillis());
+            long perSecond = Math.ceilDiv(1200, epoch.timing().tickMillis());
             thinBatches = new TokenBucket(perSecond, StorageMessage.MAX_OFFERED, nowMillis);
         }
 
@@ -72,18 +72,18 @@ public final class LaneQuotas {
         }
     }
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Clock clock;
     private final PieceStore pieceStore;
     private final Map<Principal, Quota> byLane = new LinkedHashMap<>();
 
-    public LaneQuotas(Genesis genesis, Clock clock, PieceStore pieceStore) {
-        this.genesis = genesis;
+    public LaneQuotas(Epoch epoch, Clock clock, PieceStore pieceStore) {
+        this.epoch = epoch;
         this.clock = clock;
         this.pieceStore = pieceStore;
-        genesis.lanes().forEach(lane -> byLane.put(lane, new Quota(genesis, lane, clock.steadyMillis())));
+        epoch.lanes().forEach(lane -> byLane.put(lane, new Quota(epoch, lane, clock.steadyMillis())));
         for (SignedHeader signed : pieceStore.unordered()) {
-            if (!genesis.hasLane(signed.header().disperser())) {
+            if (!epoch.hasLane(signed.header().disperser())) {
                 throw new UnreadableDataException("a stored batch is in no lane");
             }
             count(BatchKey.of(signed.header()), signed.header());
@@ -106,9 +106,9 @@ public final class LaneQuotas {
     }
 
     boolean isSuspended(Principal lane) {
-        BatchHeader voidBatch = genesis.hasLane(lane) ? of(lane).voidBatch : null;
+        BatchHeader voidBatch = epoch.hasLane(lane) ? of(lane).voidBatch : null;
         return voidBatch != null
-                && Suspension.outlasts(voidBatch, pieceStore.followed().timeMillis(), genesis.timing());
+                && Suspension.outlasts(voidBatch, pieceStore.followed().timeMillis(), epoch.timing());
     }
 
     boolean counts(BatchKey key, BatchHeader header) {
@@ -166,9 +166,9 @@ public final class LaneQuotas {
         Quota quota = byLane.get(header.disperser());
         long chainMillis = pieceStore.followed().timeMillis();
         return quota != null
-                && header.cutMillis() <= chainMillis + genesis.timing().batchLifetimeMillis()
-                && Suspension.outlasts(header, chainMillis, genesis.timing())
-                && (quota.voidBatch == null || Suspension.supersedes(header, quota.voidBatch, genesis.timing()));
+                && header.cutMillis() <= chainMillis + epoch.timing().batchLifetimeMillis()
+                && Suspension.outlasts(header, chainMillis, epoch.timing())
+                && (quota.voidBatch == null || Suspension.supersedes(header, quota.voidBatch, epoch.timing()));
     }
 
     /** The caller has verified that the batch is void. */
@@ -181,7 +181,7 @@ public final class LaneQuotas {
     /** A batch that is never ordered counts for a whole lifetime, however soon it says that it expires. */
     private void count(BatchKey key, BatchHeader header) {
         long lifetimeEndMillis =
-                pieceStore.followed().timeMillis() + genesis.timing().batchLifetimeMillis();
+                pieceStore.followed().timeMillis() + epoch.timing().batchLifetimeMillis();
         Quota quota = of(header.disperser());
         quota.unordered.put(key, new Unordered(header.weight(), Math.max(header.expiryMillis(), lifetimeEndMillis)));
         quota.unorderedWeight += header.weight();
@@ -191,11 +191,11 @@ public final class LaneQuotas {
         return Objects.requireNonNull(byLane.get(lane));
     }
 
-    private static int reservedPerSecond(Genesis genesis, Principal lane) {
-        return IntStream.range(0, genesis.members().size())
+    private static int reservedPerSecond(Epoch epoch, Principal lane) {
+        return IntStream.range(0, epoch.members().size())
                 .filter(member -> lane.equals(new MemberId(member))
-                        || genesis.disperserOf(member).filter(lane::equals).isPresent())
-                .map(genesis.capacity().reservations()::get)
+                        || epoch.disperserOf(member).filter(lane::equals).isPresent())
+                .map(epoch.capacity().reservations()::get)
                 .sum();
     }
 

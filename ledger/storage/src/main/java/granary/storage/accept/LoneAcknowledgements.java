@@ -60,8 +60,8 @@ public final class LoneAcknowledgements {
         this.host = host;
         this.pieceStore = pieceStore;
         this.readiness = readiness;
-        long perSecond = SLACK * SignAlone.perSecond(identity.genesis().timing());
-        rateByOrderer = identity.genesis().ordering().nodes().stream()
+        long perSecond = SLACK * SignAlone.perSecond(identity.epoch().timing());
+        rateByOrderer = identity.epoch().ordering().nodes().stream()
                 .map(_ -> new TokenBucket(
                         perSecond, SLACK * SignAlone.BURST, host.clock().steadyMillis()))
                 .toList();

@@ -17,7 +17,7 @@ final class OldPromises {
     private long endMillis;
 
     OldPromises(NodeIdentity identity) {
-        lifetimeMillis = identity.genesis().timing().batchLifetimeMillis();
+        lifetimeMillis = identity.epoch().timing().batchLifetimeMillis();
         endMillis = identity.keyIsUnused() ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
 

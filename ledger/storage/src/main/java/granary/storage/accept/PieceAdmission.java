@@ -39,12 +39,11 @@ final class PieceAdmission {
 
     /** Decides from the header alone. A header counts only if it comes over its own disperser's link. */
     Decision decide(Peer sender, BatchKey key, BatchHeader header) {
-        if (!header.disperser().equals(sender.principal())
-                || !identity.genesis().hasLane(header.disperser())) {
+        if (!header.disperser().equals(sender.principal()) || !identity.epoch().hasLane(header.disperser())) {
             return new Reject(Fault.UNEXPECTED_MESSAGE);
         }
         if (header.expiryMillis() - header.cutMillis()
-                > identity.genesis().timing().batchLifetimeMillis()) {
+                > identity.epoch().timing().batchLifetimeMillis()) {
             return new Reject(Fault.BAD_LIFETIME);
         }
         if (!pieceStore.isNew(key) || quotas.counts(key, header)) {

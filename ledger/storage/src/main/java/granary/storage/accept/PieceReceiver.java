@@ -96,7 +96,7 @@ public final class PieceReceiver {
 
     private void take(Peer sender, BatchKey key, Store store) {
         if (arrivals.isEmpty()) {
-            TickPhase.ACKNOWLEDGE.schedule(identity.genesis().timing().tickMillis(), host.clock(), this::onTick);
+            TickPhase.ACKNOWLEDGE.schedule(identity.epoch().timing().tickMillis(), host.clock(), this::onTick);
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
@@ -165,7 +165,7 @@ public final class PieceReceiver {
             }
         }
         if (!message.isEmpty()) {
-            List<NodeId> executors = identity.genesis().execution().nodes().stream()
+            List<NodeId> executors = identity.epoch().execution().nodes().stream()
                     .filter(host.network()::hasRoom)
                     .toList();
             host.network().sendToAll(executors, new Forwarded(message));

@@ -76,18 +76,18 @@ public final class SharedDisperser implements Disperser.Owner {
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
         int members = Collections.frequency(
-                identity.genesis().capacity().dispersers(), identity.self().index());
+                identity.epoch().capacity().dispersers(), identity.self().index());
         maxWaitingBytesEach = Math.min(MAX_WAITING_BYTES_EACH, MAX_WAITING_BYTES / Math.max(1, members));
     }
 
     public void onSubmit(ClientId client, Submit submit) {
-        if (!identity.genesis().disperserOf(client.member()).equals(Optional.of(identity.self()))) {
+        if (!identity.epoch().disperserOf(client.member()).equals(Optional.of(identity.self()))) {
             host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
         } else if (disperser.waitingBytesOf(client.member()) >= maxWaitingBytesEach) {
             host.monitor().count("submits_dropped", 1);
         } else {
             long untilMillis =
-                    host.clock().steadyMillis() + identity.genesis().timing().receiptDeadlineMillis();
+                    host.clock().steadyMillis() + identity.epoch().timing().receiptDeadlineMillis();
             disperser.submit(new ClientSubmission(
                     client.member(), new ArrayList<>(submit.transactions()), untilMillis, host.clock()));
         }

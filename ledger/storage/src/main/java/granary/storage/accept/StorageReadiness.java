@@ -63,7 +63,7 @@ public final class StorageReadiness {
         this.pieceStore = pieceStore;
         this.missing = missing;
         oldPromises = new OldPromises(identity);
-        diskWasEmpty = !DiskHeader.isOn(disk, identity.genesis(), identity.self());
+        diskWasEmpty = !DiskHeader.isOn(disk, identity.epoch(), identity.self());
         lost = diskWasEmpty || disk.get(StorageTable.LOSS.first()) != null;
     }
 
@@ -72,7 +72,7 @@ public final class StorageReadiness {
      * that an earlier incarnation wrote but did not sync, which this one will sign for.
      */
     public void start(Runnable synced) {
-        Writes writes = diskWasEmpty ? DiskHeader.of(identity.genesis(), identity.self()) : new Writes();
+        Writes writes = diskWasEmpty ? DiskHeader.of(identity.epoch(), identity.self()) : new Writes();
         if (diskWasEmpty) {
             recordLoss(writes);
         }

@@ -61,7 +61,7 @@ public final class VoidBatchReports {
         this.identity = identity;
         this.host = host;
         this.quotas = quotas;
-        executors = identity.genesis().execution().size();
+        executors = identity.epoch().execution().size();
     }
 
     public void onReport(NodeId executor, SignedHeader batch) {

@@ -59,7 +59,7 @@ final class PieceDeleter {
         this.host = host;
         this.disk = disk;
         verifier = identity.verifier();
-        executors = identity.genesis().execution();
+        executors = identity.epoch().execution();
         lastAsked = identity.self().index();
     }
 

@@ -74,7 +74,7 @@ public final class PieceRepairer {
         this.repaired = repaired;
         fetcher = new PieceFetcher(identity.verifier(), host);
         gapPace = new GapFillPacer(host.clock(), host.random());
-        pace = new RepairPacer(identity.genesis().storage(), host.clock());
+        pace = new RepairPacer(identity.epoch().storage(), host.clock());
     }
 
     public void onPieces(NodeId sender, Pieces pieces) {
@@ -156,7 +156,7 @@ public final class PieceRepairer {
         long nowMillis = host.clock().steadyMillis();
         if (missing.size() > BULK_PIECES && nowMillis >= nextAnnouncementMillis) {
             nextAnnouncementMillis = nowMillis + RepairPacer.ANNOUNCE_MILLIS;
-            host.network().sendToAll(identity.genesis().storage().nodesExcept(identity.self()), new Repairing());
+            host.network().sendToAll(identity.epoch().storage().nodesExcept(identity.self()), new Repairing());
         }
     }
 

@@ -74,7 +74,7 @@ public final class PieceScrubber {
             absent.run();
         }
         byte[] next = slice instanceof GoOn(Bytes from) ? from.array() : startOfPass();
-        long restMillis = REST_LIFETIMES * identity.genesis().timing().batchLifetimeMillis();
+        long restMillis = REST_LIFETIMES * identity.epoch().timing().batchLifetimeMillis();
         if (slice instanceof EndOfPass) {
             host.monitor().count("scrub_passes", 1);
         }

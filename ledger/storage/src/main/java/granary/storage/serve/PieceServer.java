@@ -1,7 +1,7 @@
 package granary.storage.serve;
 
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -29,10 +29,10 @@ public final class PieceServer {
      * repairing nodes lets twenty of them keep the chain's pace of 36 MB a second beside twenty greedy ones, with a
      * quarter to spare.
      */
-    public PieceServer(Genesis genesis, Host host, Disk disk, PieceCache cache) {
+    public PieceServer(Epoch epoch, Host host, Disk disk, PieceCache cache) {
         this.host = host;
         this.cache = cache;
-        long scale = Math.max(1, 20 / genesis.piecesNeeded());
+        long scale = Math.max(1, 20 / epoch.piecesNeeded());
         executors = new PieceReadQueue(host, disk, scale * 16_000_000, scale * 64_000_000);
         repairers = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 96_000_000);
         members = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 24_000_000);

@@ -10,7 +10,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
@@ -76,20 +76,20 @@ public final class PieceStore {
         }
     }
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Disk disk;
     private final NavigableMap<BatchKey, Current> current = new TreeMap<>();
     private final PieceIndex index;
     private BlockHeader followed;
     private CutHorizon horizon;
 
-    public PieceStore(Genesis genesis, Disk disk) {
-        this.genesis = genesis;
+    public PieceStore(Epoch epoch, Disk disk) {
+        this.epoch = epoch;
         this.disk = disk;
         index = new PieceIndex(disk);
         byte[] stored = disk.get(StorageTable.FOLLOWED.first());
         followed = stored == null
-                ? BlockHeader.first(genesis)
+                ? BlockHeader.first(epoch)
                 : UnreadableDataException.decodeStored(stored, BlockHeader::read);
         byte[] storedHorizon = disk.get(StorageTable.HORIZON.first());
         horizon = storedHorizon == null
@@ -196,7 +196,7 @@ public final class PieceStore {
      * that is not.
      */
     public void rewind(Writes writes) {
-        followed = BlockHeader.first(genesis);
+        followed = BlockHeader.first(epoch);
         writes.put(StorageTable.FOLLOWED.first(), followed.encode());
         horizon = CutHorizon.FIRST;
         writes.delete(StorageTable.HORIZON.first());
@@ -213,7 +213,7 @@ public final class PieceStore {
     private void advanceThrough(ChainSegment segment, Writes writes) {
         CutHorizon before = horizon;
         for (Block block : segment.blocks()) {
-            horizon = horizon.after(followed, block.header(), genesis.timing());
+            horizon = horizon.after(followed, block.header(), epoch.timing());
             followed = block.header();
         }
         if (!horizon.equals(before)) {

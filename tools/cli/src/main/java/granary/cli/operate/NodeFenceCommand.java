@@ -56,7 +56,7 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
             throw new SetupException("only orderers are fenced; the other layers notice an old disk by themselves");
         }
         StoppedNode stopped = locate();
-        Genesis network = stopped.genesis();
+        Genesis network = stopped.epoch().genesis();
         stopped.amend(OrderingNode.forceFence(network, node));
         common.print(
                 new TreeMap<>(Map.of("node", node.toString(), "fenced", true)),

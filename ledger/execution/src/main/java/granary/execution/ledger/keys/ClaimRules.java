@@ -5,7 +5,7 @@ import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
@@ -25,7 +25,7 @@ public final class ClaimRules {
 
     private final BlockHeader header;
     private final WorkingState state;
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final KeyWindow window;
     private final SortedMap<Integer, Appended> appendedByLog = new TreeMap<>();
 
@@ -33,7 +33,7 @@ public final class ClaimRules {
         this.header = header;
         this.state = state;
         this.window = window;
-        genesis = state.genesis();
+        epoch = state.epoch();
         window.forgetAt(header.timeMillis());
     }
 
@@ -52,7 +52,7 @@ public final class ClaimRules {
      * one would vouch for this very block.
      */
     public boolean mayRun(Claim claim) {
-        return claim.sinceMillis() >= header.timeMillis() - genesis.timing().idWindowMillis()
+        return claim.sinceMillis() >= header.timeMillis() - epoch.timing().idWindowMillis()
                 && claim.sinceMillis() < header.timeMillis();
     }
 
@@ -61,9 +61,8 @@ public final class ClaimRules {
      * is the final answer for that key.
      */
     public Outcome run(VerifiedTransaction transaction, Claim claim, int position, Supplier<Outcome> operations) {
-        if (claim.member() >= genesis.members().size()
-                || !claim.memberKey()
-                        .equals(genesis.members().get(claim.member()).clientKey())) {
+        if (claim.member() >= epoch.members().size()
+                || !claim.memberKey().equals(epoch.members().get(claim.member()).clientKey())) {
             return Outcome.NOT_CLAIMANT;
         }
         var log = new RecordKey.OfKeyLog(claim.member(), claim.log());

@@ -3,7 +3,7 @@ package granary.execution.ledger.keys;
 import granary.execution.ledger.dedup.KeyedHash;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockBudget;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.RecordKey;
@@ -66,29 +66,29 @@ public final class KeyWindow {
     private int prefetched;
 
     /** Creates an empty window. The caller adds every use that is later than an id window before the ledger's time. */
-    public KeyWindow(Genesis genesis, KeyedHash keyedHash) {
-        this(genesis, keyedHash, FIRST_ROW);
+    public KeyWindow(Epoch epoch, KeyedHash keyedHash) {
+        this(epoch, keyedHash, FIRST_ROW);
     }
 
-    KeyWindow(Genesis genesis, KeyedHash keyedHash, long firstRow) {
+    KeyWindow(Epoch epoch, KeyedHash keyedHash, long firstRow) {
         this.keyedHash = keyedHash;
-        windowMillis = genesis.timing().idWindowMillis();
-        table = new int[buckets(genesis) / PART_BUCKETS][];
+        windowMillis = epoch.timing().idWindowMillis();
+        table = new int[buckets(epoch) / PART_BUCKETS][];
         firstPage = firstRow / PAGE_ROWS;
         nextRow = firstPage * PAGE_ROWS;
     }
 
     /** Each key weighs a unit, so the chain's budget bounds how many the window holds. */
-    public static long mostKeys(Genesis genesis) {
-        return BlockBudget.maxWeightWithin(genesis.capacity(), genesis.timing().idWindowMillis());
+    public static long mostKeys(Epoch epoch) {
+        return BlockBudget.maxWeightWithin(epoch.capacity(), epoch.timing().idWindowMillis());
     }
 
     /** Returns the heap that the window takes at most. Each part of the table has a header, of a tenth at most. */
-    public static long mostBytes(Genesis genesis) {
-        long mostBlocks = Math.min(genesis.timing().idWindowMillis(), mostKeys(genesis) / BatchHeader.MIN_WEIGHT);
-        return (mostKeys(genesis) + 2 * PAGE_ROWS) * BYTES_PER_KEY
+    public static long mostBytes(Epoch epoch) {
+        long mostBlocks = Math.min(epoch.timing().idWindowMillis(), mostKeys(epoch) / BatchHeader.MIN_WEIGHT);
+        return (mostKeys(epoch) + 2 * PAGE_ROWS) * BYTES_PER_KEY
                 + mostBlocks * BYTES_PER_BLOCK
-                + buckets(genesis) * 11L * Integer.BYTES / 10;
+                + buckets(epoch) * 11L * Integer.BYTES / 10;
     }
 
     /** Brings these claims' buckets into the processor's cache together, where the rules would wait for each in turn. */
@@ -196,9 +196,9 @@ public final class KeyWindow {
         return (int) keyedHash.of(key.high(), key.low(), log, 0) & (table.length * PART_BUCKETS - 1);
     }
 
-    private static int buckets(Genesis genesis) {
+    private static int buckets(Epoch epoch) {
         return 2
                 * Integer.highestOneBit(
-                        Math.clamp(mostKeys(genesis) / MOST_KEYS_PER_BUCKET, PART_BUCKETS, MAX_BUCKETS / 2));
+                        Math.clamp(mostKeys(epoch) / MOST_KEYS_PER_BUCKET, PART_BUCKETS, MAX_BUCKETS / 2));
     }
 }

@@ -5,7 +5,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
@@ -61,7 +61,7 @@ public final class Register {
     }
 
     /** Returns the leaves of height 0, which lie in the order of their keys. */
-    public static LeafStore openingLeaves(Genesis genesis, OpeningAccounts opening) {
+    public static LeafStore openingLeaves(Epoch epoch, OpeningAccounts opening) {
         var loader = new Consumer<RegisterRecord>() {
             final LeafStore leaves = new LeafStore();
 
@@ -82,13 +82,13 @@ public final class Register {
                 }
             }
         };
-        opening.forEachRecord(genesis, loader);
+        opening.forEachRecord(epoch, loader);
         loader.link(RegisterLeaf.read(loader.leaves.reader(0)).record().key());
         return loader.leaves;
     }
 
-    public static Register open(Genesis genesis, OpeningAccounts opening) {
-        LeafStore leaves = openingLeaves(genesis, opening);
+    public static Register open(Epoch epoch, OpeningAccounts opening) {
+        LeafStore leaves = openingLeaves(epoch, opening);
         int size = 0;
         while (leaves.length(size) > 0) {
             size++;

@@ -25,7 +25,7 @@ final class AccountRules {
         if (context.find(new RecordKey.OfAsset(open.asset())) == null) {
             return Outcome.UNKNOWN_ASSET;
         }
-        int member = context.genesis().memberOf(number);
+        int member = context.epoch().memberOf(number);
         if (!context.isSignedByMember(member)) {
             return Outcome.MISSING_SIGNER;
         }

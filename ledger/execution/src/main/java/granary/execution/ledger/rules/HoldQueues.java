@@ -1,6 +1,6 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation.PlaceHold;
@@ -22,13 +22,13 @@ final class HoldQueues {
     private static final Comparator<Item> ORDER =
             Comparator.comparingLong(Item::millis).thenComparing(Item::hold);
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final NavigableSet<Item> expiring = new TreeSet<>(ORDER);
     private final List<NavigableSet<Item>> ended = new ArrayList<>();
 
-    HoldQueues(Genesis genesis) {
-        this.genesis = genesis;
-        genesis.members().forEach(_ -> ended.add(new TreeSet<>(ORDER)));
+    HoldQueues(Epoch epoch) {
+        this.epoch = epoch;
+        epoch.members().forEach(_ -> ended.add(new TreeSet<>(ORDER)));
     }
 
     /** Records a hold that is new or has changed. An ended hold never changes again. */
@@ -36,7 +36,7 @@ final class HoldQueues {
         var expiry = new Item(hold.terms().expiresMillis(), hold.id());
         if (hold.state() != Hold.State.ACTIVE) {
             expiring.remove(expiry);
-            ended.get(genesis.memberOf(hold.terms().from())).add(new Item(hold.endedMillis(), hold.id()));
+            ended.get(epoch.memberOf(hold.terms().from())).add(new Item(hold.endedMillis(), hold.id()));
         } else if (expiry.millis != PlaceHold.NEVER) {
             expiring.add(expiry);
         }
@@ -52,7 +52,7 @@ final class HoldQueues {
     void dropSurplus(Consumer<HoldId> dropped) {
         for (int member = 0; member < ended.size(); member++) {
             NavigableSet<Item> own = ended.get(member);
-            while (own.size() > genesis.capacity().limitsOf(member).holds()) {
+            while (own.size() > epoch.capacity().limitsOf(member).holds()) {
                 dropped.accept(own.removeFirst().hold);
             }
         }

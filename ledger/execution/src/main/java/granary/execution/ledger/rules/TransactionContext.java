@@ -1,6 +1,6 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
@@ -83,12 +83,12 @@ public final class TransactionContext {
         };
     }
 
-    Genesis genesis() {
-        return state.genesis();
+    Epoch epoch() {
+        return state.epoch();
     }
 
     RecordLimits limitsOf(int member) {
-        return genesis().capacity().limitsOf(member);
+        return epoch().capacity().limitsOf(member);
     }
 
     long ledgerMillis() {
@@ -140,7 +140,7 @@ public final class TransactionContext {
     }
 
     boolean isSignedByMember(int member) {
-        return transaction.isSignedByMember(member, genesis());
+        return transaction.isSignedByMember(member, epoch());
     }
 
     void put(RegisterRecord record) {

@@ -5,7 +5,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
@@ -39,8 +39,8 @@ public record VerifiedTransaction(
                 in.flag() ? Claim.read(in) : null);
     }
 
-    public boolean isSignedByMember(int member, Genesis genesis) {
-        return signers.contains(genesis.members().get(member).clientKey());
+    public boolean isSignedByMember(int member, Epoch epoch) {
+        return signers.contains(epoch.members().get(member).clientKey());
     }
 
     @Override

@@ -4,7 +4,7 @@ import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.register.RegisterChange;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
@@ -49,7 +49,7 @@ public final class WorkingState {
         }
     }
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final Register register;
     private final EntryLog entries;
     private final HoldQueues holds;
@@ -67,11 +67,11 @@ public final class WorkingState {
     /** For each member, how many entries its book in the register counts. */
     private final long[] filedEntries;
 
-    public WorkingState(Genesis genesis, Register register) {
-        this.genesis = genesis;
+    public WorkingState(Epoch epoch, Register register) {
+        this.epoch = epoch;
         this.register = register;
-        holds = new HoldQueues(genesis);
-        filedEntries = new long[genesis.members().size()];
+        holds = new HoldQueues(epoch);
+        filedEntries = new long[epoch.members().size()];
         register.forEachButAccounts(record -> {
             if (record instanceof Hold hold) {
                 holds.filed(hold);
@@ -83,8 +83,8 @@ public final class WorkingState {
         entries = new EntryLog(filedEntries.clone());
     }
 
-    public Genesis genesis() {
-        return genesis;
+    public Epoch epoch() {
+        return epoch;
     }
 
     public Register register() {
