@@ -6,6 +6,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Principal;
 
 /**
@@ -16,7 +17,7 @@ import granary.protocol.genesis.Principal;
  * @param length the bytes before coding
  * @param work what its transactions cost to check and run. A batch whose header declares another figure is void
  * @param root the root of the Merkle tree over all the coded pieces
- * @param epoch always 0, or {@link #NO_EPOCH} in the header of release 0.2, which ledgers of that release still hold
+ * @param epoch the only one in which it may be ordered, or {@link #NO_EPOCH} in the header of release 0.2, which ledgers of that release still hold
  */
 public record BatchHeader(
         Principal disperser, int length, int work, Hash root, long cutMillis, long expiryMillis, long epoch)
@@ -39,13 +40,13 @@ public record BatchHeader(
     private static final int EPOCH_TAG = 128;
 
     public BatchHeader {
-        MalformedException.require(epoch == 0 || epoch == NO_EPOCH, "a batch is of an unknown epoch");
+        MalformedException.require(epoch >= NO_EPOCH, "a batch is of an unknown epoch");
         MalformedException.require(length > 0 && length <= MAX_LENGTH, "a batch has between 1 byte and 512 KiB");
         MalformedException.require(work > 0 && work <= MAX_WEIGHT, "a batch has between 1 and 1,024 units of work");
         MalformedException.require(cutMillis >= 0 && expiryMillis >= cutMillis, "a batch expires before it is cut");
     }
 
-    /** Creates a header of the present epoch. */
+    /** Creates a header of the first epoch. */
     public BatchHeader(Principal disperser, int length, int work, Hash root, long cutMillis, long expiryMillis) {
         this(disperser, length, work, root, cutMillis, expiryMillis, 0);
     }
@@ -66,6 +67,11 @@ public record BatchHeader(
      */
     public boolean hasEpoch() {
         return epoch != NO_EPOCH;
+    }
+
+    /** The number of the batch's epoch. A header that names none is of the first. */
+    public long epochNumber() {
+        return hasEpoch() ? epoch : Epoch.FIRST_EPOCH;
     }
 
     public static int weightOf(int length, int work) {

@@ -3,29 +3,77 @@ package granary.protocol.chain;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.charter.Amendment;
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.genesis.Epoch;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A block of the chain: a header, the availability certificate of the batches that it orders, and the state of the
  * reservations after them. The constructor checks the contents against the header, so the header's digest covers them.
+ *
+ * @param opening what an opening block has in place of batches, and null in any other block
  */
-public record Block(BlockHeader header, AvailabilityCertificate certificate, Reservations reservations)
-        implements Encodable {
+public record Block(
+        BlockHeader header,
+        AvailabilityCertificate certificate,
+        Reservations reservations,
+        @Nullable Opening opening) implements Encodable {
     /** The most that one block's batches may weigh, which bounds an executor's memory and its work for a block. */
     public static final int MAX_WEIGHT = 16 * BatchHeader.MAX_WEIGHT;
 
     private static final int HEADER_BYTES = 96;
 
+    /** @param extension what a later version carries into the new epoch, after the reservations */
+    public record Opening(Amendment amendment, Bytes extension) {
+        private Encodable with(Reservations reservations) {
+            return out -> out.put(amendment)
+                    .sized(new LayoutWriter()
+                            .put(reservations)
+                            .raw(extension.array())
+                            .toArray());
+        }
+    }
+
     public Block {
         MalformedException.require(weightOf(certificate) <= MAX_WEIGHT, "a block's batches weigh too much");
         MalformedException.require(
-                header.payload().equals(payload(certificate, reservations)), "a block's header is of other contents");
+                header.isOpening()
+                        ? opening != null && certificate.equals(AvailabilityCertificate.EMPTY)
+                        : opening == null,
+                "only an opening block has a charter, and it has no batches");
+        Hash payload = opening == null
+                ? payload(certificate, reservations)
+                : HashDomain.OPENING_PAYLOAD.hash(opening.with(reservations));
+        MalformedException.require(header.payload().equals(payload), "a block's header is of other contents");
+        MalformedException.require(
+                opening == null || opening.amendment().charter().epoch() == header.epoch(),
+                "an opening block has another epoch's charter");
+    }
+
+    public Block(BlockHeader header, AvailabilityCertificate certificate, Reservations reservations) {
+        this(header, certificate, reservations, null);
+    }
+
+    /** Creates the block that ends the parent's epoch and opens the amendment's. */
+    public static Block openingAfter(BlockHeader parent, long timeMillis, Amendment amendment, Reservations carried) {
+        var opening = new Opening(amendment, Bytes.EMPTY);
+        var header = new BlockHeader(
+                Epoch.openingViewOf(amendment.charter().epoch()),
+                parent.height() + 1,
+                parent.view(),
+                parent.digest(),
+                timeMillis,
+                HashDomain.OPENING_PAYLOAD.hash(opening.with(carried)));
+        return new Block(header, AvailabilityCertificate.EMPTY, carried, opening);
     }
 
     public static Block after(
@@ -40,7 +88,22 @@ public record Block(BlockHeader header, AvailabilityCertificate certificate, Res
     }
 
     public static Block read(LayoutReader in) {
-        return new Block(BlockHeader.read(in), AvailabilityCertificate.read(in), Reservations.read(in));
+        BlockHeader header = BlockHeader.read(in);
+        if (!header.isOpening()) {
+            return new Block(header, AvailabilityCertificate.read(in), Reservations.read(in));
+        }
+        Amendment amendment = Amendment.read(in);
+        var carried = new LayoutReader(in.sized());
+        return new Block(
+                header,
+                AvailabilityCertificate.EMPTY,
+                Reservations.read(carried),
+                new Opening(amendment, Bytes.wrap(carried.raw(carried.remaining()))));
+    }
+
+    /** The amendment that an opening block enacts. */
+    public Optional<Amendment> amendment() {
+        return Optional.ofNullable(opening).map(Opening::amendment);
     }
 
     public long height() {
@@ -66,12 +129,16 @@ public record Block(BlockHeader header, AvailabilityCertificate certificate, Res
 
     /** The length of the encoding. */
     public int bytes() {
-        return HEADER_BYTES + certificate.bytes() + reservations.bytes();
+        return opening == null ? HEADER_BYTES + certificate.bytes() + reservations.bytes() : encode().length;
     }
 
     @Override
     public void write(LayoutWriter out) {
-        out.put(header).put(certificate).put(reservations);
+        if (opening == null) {
+            out.put(header).put(certificate).put(reservations);
+        } else {
+            out.put(header).put(opening.with(reservations));
+        }
     }
 
     private static int weightOf(AvailabilityCertificate certificate) {

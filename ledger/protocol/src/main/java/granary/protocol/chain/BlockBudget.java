@@ -116,7 +116,8 @@ public final class BlockBudget {
         long reserved = batch.disperser() instanceof MemberId(int member) && member < deficits.length
                 ? 1000 * depthOf(capacity.reservations().get(member)) - deficits[member]
                 : 0;
-        return Math.max(0, 1000L * batch.weight() - reserved);
+        // A charter that shrinks a reservation can leave a debt, which is repaid by refills and not from the spare.
+        return Math.max(0, 1000L * batch.weight() - Math.max(0, reserved));
     }
 
     /**

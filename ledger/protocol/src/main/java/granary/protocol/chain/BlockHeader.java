@@ -26,10 +26,26 @@ public record BlockHeader(long view, long height, long parentView, Hash parent, 
         return HashDomain.BLOCK_HEADER.hash(this);
     }
 
+    /** The number of the block's epoch. An opening block belongs to the epoch that it opens. */
+    public long epoch() {
+        return Epoch.numberOfView(view);
+    }
+
+    /** Whether the block holds a charter, and begins an epoch after the first. */
+    public boolean isOpening() {
+        return view > 0 && view == Epoch.openingViewOf(epoch());
+    }
+
+    /** The number of the epoch whose orderers vote on the block, which is also its parent's. */
+    public long votingEpoch() {
+        return isOpening() ? epoch() - 1 : epoch();
+    }
+
     public boolean follows(BlockHeader previous) {
         return height == previous.height + 1
                 && parentView == previous.view
                 && view > previous.view
+                && votingEpoch() == previous.epoch()
                 && timeMillis > previous.timeMillis
                 && parent.equals(previous.digest());
     }

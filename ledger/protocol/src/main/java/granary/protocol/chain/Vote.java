@@ -4,6 +4,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 
@@ -71,6 +72,10 @@ public record Vote(Choice choice, long view, Hash block) implements Signable {
         return choice == other.choice
                 ? !block.equals(other.block)
                 : choice != Choice.NOTARIZE && other.choice != Choice.NOTARIZE;
+    }
+
+    public long epoch() {
+        return Epoch.numberOfView(view);
     }
 
     @Override

@@ -16,6 +16,10 @@ public record VoteCertificate(Vote vote, CommitteeSignatures voters) implements 
         return vote.view();
     }
 
+    public long epoch() {
+        return vote.epoch();
+    }
+
     public boolean finalizes(Hash block) {
         return vote.choice() == Vote.Choice.FINALIZE && vote.block().equals(block);
     }

@@ -3,6 +3,7 @@ package granary.protocol.codec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -76,6 +77,14 @@ public final class LayoutReader {
 
     public byte[] sized() {
         return raw(i32());
+    }
+
+    public String text() {
+        byte[] encoded = sized();
+        var text = new String(encoded, StandardCharsets.UTF_8);
+        MalformedException.require(
+                Arrays.equals(text.getBytes(StandardCharsets.UTF_8), encoded), "a text is not UTF-8");
+        return text;
     }
 
     /** Every value takes at least one byte, which bounds what a false count can make us allocate. */

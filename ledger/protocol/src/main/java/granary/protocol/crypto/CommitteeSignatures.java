@@ -6,11 +6,14 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Signatures by distinct nodes of one committee on one value, in rising order of node index. */
 public record CommitteeSignatures(List<Entry> entries) implements Encodable {
     /** No committee is larger. The limit bounds the memory that an unverified certificate can take. */
     public static final int MAX_SIGNERS = 255;
+
+    public static final CommitteeSignatures NONE = new CommitteeSignatures(List.of());
 
     public record Entry(int signer, Signature signature) implements Encodable {
         public static Entry read(LayoutReader in) {
@@ -41,6 +44,22 @@ public record CommitteeSignatures(List<Entry> entries) implements Encodable {
 
     public static CommitteeSignatures read(LayoutReader in) {
         return new CommitteeSignatures(in.each(in.u16(), Entry::read));
+    }
+
+    /** Returns these signatures and the others. Where both have a signer, this one's signature stays. */
+    public CommitteeSignatures and(CommitteeSignatures others) {
+        var bySigner = new TreeMap<Integer, Signature>();
+        others.entries.forEach(entry -> bySigner.put(entry.signer(), entry.signature()));
+        entries.forEach(entry -> bySigner.put(entry.signer(), entry.signature()));
+        return of(bySigner);
+    }
+
+    public CommitteeSignatures with(int signer, Signature signature) {
+        return new CommitteeSignatures(List.of(new Entry(signer, signature))).and(this);
+    }
+
+    public boolean has(int signer) {
+        return entries.stream().anyMatch(entry -> entry.signer() == signer);
     }
 
     public int count() {

@@ -37,7 +37,7 @@ final class Ed25519Encoding {
                 && compare(number(signature, BYTES), GROUP_ORDER) < 0;
     }
 
-    private static boolean startsWithAcceptablePoint(byte[] encoding) {
+    static boolean startsWithAcceptablePoint(byte[] encoding) {
         long[] y = number(encoding, 0);
         y[0] &= Long.MAX_VALUE; // The top bit is the sign of x.
         for (long[] smallOrderY : SMALL_ORDER_YS) {

@@ -25,7 +25,9 @@ public enum HashDomain {
     ENTRY(8),
     SHUFFLE(9),
     DESCRIPTION(10),
-    BATCH_LIST(12);
+    BATCH_LIST(12),
+    CHARTER(13),
+    OPENING_PAYLOAD(14);
 
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(HashDomain::newSha256);
 

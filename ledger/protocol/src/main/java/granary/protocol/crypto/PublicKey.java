@@ -11,6 +11,9 @@ import java.util.HexFormat;
 public record PublicKey(Bytes encoding) implements Encodable {
     public static final int BYTES = 32;
 
+    /** Stands where a charter has no key. It is of small order, so no signature is valid under it. */
+    public static final PublicKey NONE = of(new byte[BYTES]);
+
     public PublicKey {
         MalformedException.require(encoding.length() == BYTES, "a public key has 32 bytes");
     }
@@ -25,6 +28,11 @@ public record PublicKey(Bytes encoding) implements Encodable {
 
     public byte[] bytes() {
         return encoding.array();
+    }
+
+    /** Whether the key is canonically encoded and not of small order, as the signature rule demands. */
+    public boolean isAcceptable() {
+        return Ed25519Encoding.startsWithAcceptablePoint(bytes());
     }
 
     @Override

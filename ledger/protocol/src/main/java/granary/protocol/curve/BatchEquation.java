@@ -62,7 +62,7 @@ public final class BatchEquation {
     }
 
     private boolean balances(KnownKeys known) {
-        Terms terms = workspace.terms();
+        SumTerms terms = workspace.terms();
         terms.add(MINUS_BASE, baseWeight.reduced());
         for (KeyShare share : shares) {
             KnownPoint point = known.find(share.key());

@@ -45,6 +45,6 @@ final class PippengerBuckets {
 
     /** The {@linkplain Addends#load choice} at this place in the order. */
     int choice(int place) {
-        return place < ends[1] ? choices[place] : Terms.NOTHING;
+        return place < ends[1] ? choices[place] : SumTerms.NOTHING;
     }
 }

@@ -17,7 +17,7 @@ final class WeightedSum {
     /** What taking and adding a snapshot costs, in additions of a term. */
     private static final int SNAPSHOT_COST = 2;
 
-    private final Terms terms;
+    private final SumTerms terms;
     private final int[] digits;
     private final PippengerBuckets[] buckets = new PippengerBuckets[LANES];
     private final int[] nextSnapshot = new int[LANES];
@@ -28,7 +28,7 @@ final class WeightedSum {
     private final Points loaded = new Points();
     private final Addends addends = new Addends();
 
-    WeightedSum(Terms terms, int capacity) {
+    WeightedSum(SumTerms terms, int capacity) {
         this.terms = terms;
         digits = new int[capacity];
         for (int lane = 0; lane < LANES; lane++) {

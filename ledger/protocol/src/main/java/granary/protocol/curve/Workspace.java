@@ -4,7 +4,7 @@ package granary.protocol.curve;
  * One thread's scratch arrays for multi-scalar multiplication. They are kept from one sum to the next: new ones would
  * be cold in the processor's cache, and would be most of what an executor allocates.
  */
-record Workspace(int capacity, Terms terms, WeightedSum sum) {
+record Workspace(int capacity, SumTerms terms, WeightedSum sum) {
     private static final int CAPACITY_STEP = 256;
     private static final ThreadLocal<Workspace> OF_THREAD = new ThreadLocal<>();
 
@@ -13,7 +13,7 @@ record Workspace(int capacity, Terms terms, WeightedSum sum) {
         Workspace workspace = OF_THREAD.get();
         if (workspace == null || workspace.capacity() < count) {
             int capacity = Math.ceilDiv(count, CAPACITY_STEP) * CAPACITY_STEP;
-            var terms = new Terms(capacity);
+            var terms = new SumTerms(capacity);
             workspace = new Workspace(capacity, terms, new WeightedSum(terms, capacity));
             OF_THREAD.set(workspace);
         }

@@ -32,6 +32,17 @@ public sealed interface Evidence extends Encodable {
         return Objects.toString(accused(), Layer.ORDERING.toString());
     }
 
+    /** Whether it can be of that epoch. An attestation names none, and a liar may sign any height, so only its signature tells. */
+    default boolean mayBeOf(long epoch) {
+        return switch (this) {
+            case ConflictingVotes votes -> votes.first().statement().epoch() == epoch;
+            case ConflictingRoots _, FalseRoot _ -> true;
+            case VoidBatch batch -> batch.signedHeader().header().epochNumber() == epoch;
+            case Fork(Branch first, Branch second) ->
+                first.finalization().epoch() == epoch && second.finalization().epoch() == epoch;
+        };
+    }
+
     static Evidence read(LayoutReader in) {
         return switch (in.u8()) {
             case 1 -> new ConflictingVotes(Vote.readSigned(in), Vote.readSigned(in));

@@ -1,10 +1,12 @@
 package granary.protocol.genesis;
 
 import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -60,6 +62,14 @@ public record Capacity(int perSecond, List<Integer> reservations, List<Integer> 
         this(perSecond, reservations, dispersers, Collections.nCopies(reservations.size(), RecordLimits.STANDARD));
     }
 
+    static Capacity read(LayoutReader in, int members) {
+        return new Capacity(
+                in.i32(),
+                in.each(members, LayoutReader::i32),
+                in.each(members, LayoutReader::i32),
+                in.each(members, each -> new RecordLimits(each.i32(), each.i32())));
+    }
+
     public static Capacity standard(int members, int storageNodes) {
         return sharedEqually(STANDARD_PER_SECOND, members, STANDARD_DISPERSERS, storageNodes);
     }
@@ -89,6 +99,21 @@ public record Capacity(int perSecond, List<Integer> reservations, List<Integer> 
     /** Gives every member the same limits. */
     public Capacity withLimits(RecordLimits each) {
         return withLimits(Collections.nCopies(limits.size(), each));
+    }
+
+    /** Returns why this capacity does not suit those members and storage nodes, if it does not. */
+    public Optional<String> misfit(int members, Committee storage) {
+        if (reservations.size() != members || dispersers.size() != members) {
+            return Optional.of("each member needs one reservation and one disperser");
+        }
+        if (limits.size() != members) {
+            return Optional.of("each member needs a capacity of accounts and holds");
+        }
+        return dispersers.stream()
+                .filter(index -> index != OWN_LANE
+                        && (!storage.has(index) || storage.seats().get(index).isVacant()))
+                .findFirst()
+                .map(_ -> "a member's disperser is no storage node");
     }
 
     @Override

@@ -1,6 +1,7 @@
 package granary.protocol.genesis;
 
 import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -25,6 +26,25 @@ public record Committee(Layer layer, List<Seat> seats) implements Encodable {
                 "the " + layer + " layer needs between " + MIN_SIZE + " and " + MAX_SIZE + " nodes");
     }
 
+    public static Committee read(Layer layer, LayoutReader in) {
+        return new Committee(layer, in.each(in.u16(), Seat::read));
+    }
+
+    Committee withoutAddresses() {
+        return new Committee(
+                layer,
+                seats.stream().map(seat -> new Seat(seat.member(), seat.key())).toList());
+    }
+
+    public int vacancies() {
+        return (int) seats.stream().filter(Seat::isVacant).count();
+    }
+
+    public int seatsOf(int member) {
+        return (int) seats.stream().filter(seat -> seat.member() == member).count();
+    }
+
+    /** Vacant seats are counted, here and in every threshold. */
     public int size() {
         return seats.size();
     }

@@ -6,7 +6,6 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,22 +18,25 @@ public abstract class Epoch {
     /** This is in every network's hash and in all signed bytes, so it is frozen: another would be another ledger. */
     public static final int PROTOCOL_VERSION = 2;
 
-    /** Membership is fixed for now. The epoch is signed all the same, so that a change needs no new formats. */
     public static final long FIRST_EPOCH = 0;
+
+    /** Each epoch has 2⁴⁰ views, so a view names its epoch. */
+    private static final int VIEW_BITS = 40;
+
+    /** Where in the chain an epoch begins: at its opening block, or at block 0. */
+    public record Start(long height, long timeMillis) {}
 
     private final Capacity capacity;
     private final List<Member> members;
     private final Map<Layer, Committee> committees = new EnumMap<>(Layer.class);
     private final List<NodeId> dispersers;
 
-    Epoch(List<Member> members, List<Committee> committees, Capacity capacity) {
+    protected Epoch(List<Member> members, List<Committee> committees, Capacity capacity) {
         this.capacity = capacity;
         this.members = List.copyOf(members);
         committees.forEach(committee -> this.committees.put(committee.layer(), committee));
         MalformedException.require(
                 committees.size() == 3 && this.committees.size() == 3, "each of the three layers needs one committee");
-        checkOwnersAndKeys();
-        checkCapacity();
         dispersers = capacity.dispersers().stream()
                 .filter(index -> index != Capacity.OWN_LANE)
                 .distinct()
@@ -42,7 +44,71 @@ public abstract class Epoch {
                 .toList();
     }
 
+    public static long numberOfView(long view) {
+        return view >> VIEW_BITS;
+    }
+
+    /** The view in the header of that epoch's opening block. Its first leader has the view after. */
+    public static long openingViewOf(long number) {
+        return number << VIEW_BITS;
+    }
+
     public abstract long number();
+
+    /** The version of the protocol's rules. */
+    public abstract int version();
+
+    /** In the first epoch this is the network's hash. */
+    public abstract Hash charterHash();
+
+    public abstract Terms terms();
+
+    public abstract Start start();
+
+    /** Every epoch from the first to this one. */
+    public abstract List<Epoch> history();
+
+    /** Whether that is this epoch or an earlier one. */
+    public boolean knows(long number) {
+        return number >= FIRST_EPOCH && number <= number();
+    }
+
+    /** Returns an epoch that this one {@linkplain #knows knows}. */
+    public Epoch at(long number) {
+        if (!knows(number)) {
+            throw new IllegalArgumentException("there is no epoch " + number);
+        }
+        return history().get((int) number);
+    }
+
+    /** Returns the newest known epoch that begins at or below that height. */
+    public Epoch ofHeight(long height) {
+        Epoch epoch = this;
+        while (epoch.number() > FIRST_EPOCH && epoch.start().height() > height) {
+            epoch = at(epoch.number() - 1);
+        }
+        return epoch;
+    }
+
+    public long openingView() {
+        return openingViewOf(number());
+    }
+
+    /**
+     * Whether a block of that known epoch, other than its opening block, can have this height and time. This confines
+     * retired keys to the stretch of the chain that was theirs.
+     */
+    public boolean isWithin(long number, long height, long timeMillis) {
+        Start start = at(number).start();
+        if (number > FIRST_EPOCH && (height <= start.height() || timeMillis <= start.timeMillis())) {
+            return false;
+        }
+        if (number == number()) {
+            return true;
+        }
+        Start end = at(number + 1).start();
+        return height < end.height() && timeMillis < end.timeMillis();
+    }
 
     /** The first epoch. */
     public abstract Genesis genesis();
@@ -87,6 +153,7 @@ public abstract class Epoch {
         return committee(Layer.EXECUTION);
     }
 
+    /** Every seat, vacant ones included. To the layers, a vacant seat is a node that never answers. */
     public List<NodeId> nodes() {
         return committees.values().stream()
                 .flatMap(committee -> committee.nodes().stream())
@@ -140,7 +207,7 @@ public abstract class Epoch {
         };
     }
 
-    /** Returns the member itself, or the member that runs the node. */
+    /** Returns the member itself, or the member that runs the node, whose seat must not be vacant. */
     public Member ownerOf(Principal principal) {
         return switch (principal) {
             case MemberId(int index) -> members.get(index);
@@ -157,20 +224,21 @@ public abstract class Epoch {
     }
 
     public byte[] bytesToSign(Signable statement) {
-        return bytesToSign(network(), statement);
+        Epoch under = statement.statementKind().isOfOneEpoch() ? this : genesis();
+        return bytesToSign(under.version(), under.charterHash(), under.number(), statement);
     }
 
     /** Returns the bytes to sign during the founding of a network, which has no hash yet. */
     public static byte[] bytesToSignBeforeGenesis(Signable statement) {
-        return bytesToSign(Hash.ZERO, statement);
+        return bytesToSign(PROTOCOL_VERSION, Hash.ZERO, FIRST_EPOCH, statement);
     }
 
-    private static byte[] bytesToSign(Hash network, Signable statement) {
+    private static byte[] bytesToSign(int version, Hash charter, long epoch, Signable statement) {
         return new LayoutWriter(192)
                 .u8(statement.statementKind().tag)
-                .u8(PROTOCOL_VERSION)
-                .put(network)
-                .i64(FIRST_EPOCH)
+                .u8(version)
+                .put(charter)
+                .i64(epoch)
                 .put(statement)
                 .toArray();
     }
@@ -180,7 +248,9 @@ public abstract class Epoch {
         var warnings = new ArrayList<String>();
         for (Committee committee : committees.values()) {
             var held = new TreeMap<Integer, Integer>();
-            committee.seats().forEach(seat -> held.merge(seat.member(), 1, Integer::sum));
+            committee.seats().stream()
+                    .filter(seat -> !seat.isVacant())
+                    .forEach(seat -> held.merge(seat.member(), 1, Integer::sum));
             held.forEach((member, nodes) -> {
                 if (nodes > committee.faults()) {
                     warnings.add("%s owns %d of the %d %s nodes, but that layer survives only %d faulty"
@@ -194,32 +264,5 @@ public abstract class Epoch {
             });
         }
         return warnings;
-    }
-
-    private void checkOwnersAndKeys() {
-        var keys = new HashSet<PublicKey>();
-        for (Member member : members) {
-            MalformedException.require(keys.add(member.clientKey()), "the key of " + member.name() + " is used twice");
-        }
-        for (NodeId node : nodes()) {
-            Seat seat = seat(node);
-            MalformedException.require(
-                    seat.member() >= 0 && seat.member() < members.size(), node + " belongs to no member");
-            MalformedException.require(keys.add(seat.key()), "the key of " + node + " is used twice");
-        }
-    }
-
-    private void checkCapacity() {
-        MalformedException.require(
-                capacity.reservations().size() == members.size()
-                        && capacity.dispersers().size() == members.size(),
-                "each member needs one reservation and one disperser");
-        MalformedException.require(
-                capacity.limits().size() == members.size(), "each member needs a capacity of accounts and holds");
-        MalformedException.require(
-                capacity.dispersers().stream()
-                        .allMatch(
-                                index -> index == Capacity.OWN_LANE || storage().has(index)),
-                "a member's disperser is no storage node");
     }
 }

@@ -1,10 +1,13 @@
 package granary.protocol.genesis;
 
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.crypto.PublicKey;
+import java.util.HashSet;
 import java.util.List;
 
 /**
@@ -17,6 +20,7 @@ public final class Genesis extends Epoch implements Encodable {
     private final Timing timing;
     private final OpeningAccountsDigest accounts;
     private final Hash network;
+    private final Terms terms;
     private final boolean predatesPaymentKeys;
 
     /** Creates a genesis with the standard capacity. */
@@ -53,6 +57,12 @@ public final class Genesis extends Epoch implements Encodable {
         super(members, committees, capacity);
         MalformedException.require(createdMillis >= 0, "the creation time cannot be negative");
         MalformedException.require(accounts.count() > 0, "there must be at least one account");
+        checkOwnersAndKeys();
+        capacity.misfit(members.size(), storage()).ifPresent(problem -> {
+            throw new MalformedException(problem);
+        });
+        terms = new Terms(
+                PROTOCOL_VERSION, members, ordering(), storage(), execution(), capacity, List.of(), Bytes.EMPTY);
         this.predatesPaymentKeys = predatesPaymentKeys;
         this.name = name;
         this.createdMillis = createdMillis;
@@ -64,6 +74,31 @@ public final class Genesis extends Epoch implements Encodable {
     @Override
     public long number() {
         return FIRST_EPOCH;
+    }
+
+    @Override
+    public int version() {
+        return PROTOCOL_VERSION;
+    }
+
+    @Override
+    public Hash charterHash() {
+        return network;
+    }
+
+    @Override
+    public Terms terms() {
+        return terms;
+    }
+
+    @Override
+    public Start start() {
+        return new Start(0, createdMillis);
+    }
+
+    @Override
+    public List<Epoch> history() {
+        return List.of(this);
     }
 
     @Override
@@ -128,6 +163,21 @@ public final class Genesis extends Epoch implements Encodable {
         out.u16(members().size()).each(members());
         out.put(ordering()).put(storage()).put(execution()).put(accounts);
         out.put(capacity());
+    }
+
+    private void checkOwnersAndKeys() {
+        var keys = new HashSet<PublicKey>();
+        for (Member member : members()) {
+            MalformedException.require(keys.add(member.clientKey()), "the key of " + member.name() + " is used twice");
+            MalformedException.require(
+                    member.governanceKey().equals(member.clientKey()), "only a charter can name a governance key");
+        }
+        for (NodeId node : nodes()) {
+            Seat seat = seat(node);
+            MalformedException.require(
+                    seat.member() >= 0 && seat.member() < members().size(), node + " belongs to no member");
+            MalformedException.require(keys.add(seat.key()), "the key of " + node + " is used twice");
+        }
     }
 
     private static Capacity standardCapacity(List<Member> members, List<Committee> committees) {

@@ -6,7 +6,7 @@ import granary.protocol.crypto.Hash;
 
 /**
  * A value that can be signed, with a kind that separates the signing domains. What is signed is
- * {@link Genesis#bytesToSign}, never the bare encoding.
+ * {@link Epoch#bytesToSign}, never the bare encoding.
  */
 public interface Signable extends Encodable {
     /** The first byte signed. No kind is 0x20 or 0x30, with which TLS handshakes and certificates begin. */
@@ -23,6 +23,10 @@ public interface Signable extends Encodable {
         LINK(10),
         /** A claim on payment keys, which grants none of the member's other powers. */
         CLAIMS(11),
+        CHARTER(12),
+        READY(13),
+        ADDRESS(14),
+        OPENING_ECHO(15),
         /** This signature is a secret, which never leaves its member's process. */
         JOURNAL_SECRET(16);
 
@@ -30,6 +34,23 @@ public interface Signable extends Encodable {
 
         Kind(int tag) {
             this.tag = tag;
+        }
+
+        /** Whether a signature counts only in the epoch in which it was made. The other kinds are signed under genesis. */
+        boolean isOfOneEpoch() {
+            return switch (this) {
+                case BATCH_CUT, PIECE_HELD, VOTE, ATTESTATION, ABSENCE, DISPLACEMENT -> true;
+                case TRANSACTIONS,
+                        GENESIS,
+                        DESCRIPTION,
+                        LINK,
+                        CLAIMS,
+                        CHARTER,
+                        READY,
+                        ADDRESS,
+                        OPENING_ECHO,
+                        JOURNAL_SECRET -> false;
+            };
         }
     }
 

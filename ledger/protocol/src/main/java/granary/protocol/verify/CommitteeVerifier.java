@@ -7,6 +7,7 @@ import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * found, or null.
  */
 record CommitteeVerifier(Epoch epoch, Committee committee, SignatureScheme scheme) {
-    CommitteeVerifier {
-        scheme.expect(
-                IntStream.range(0, committee.size()).mapToObj(committee::key).toList());
+    CommitteeVerifier(Epoch epoch, Layer layer, SignatureScheme scheme) {
+        this(epoch, epoch.committee(layer), scheme);
+    }
+
+    /** Returns the verifier of the same layer in a known epoch. */
+    CommitteeVerifier at(long number) {
+        return number == epoch.number() ? this : new CommitteeVerifier(epoch.at(number), committee.layer(), scheme);
     }
 
     @Nullable
@@ -75,16 +79,18 @@ record CommitteeVerifier(Epoch epoch, Committee committee, SignatureScheme schem
      */
     @Nullable
     Fault quorum(Signable statement, CommitteeSignatures signatures) {
-        Fault fault = faultInSigners(signatures);
-        return fault != null || scheme.verifyAll(claims(statement, signatures.entries())) ? fault : Fault.BAD_SIGNATURE;
+        return atLeast(committee.quorum(), statement, signatures);
     }
 
     @Nullable
-    Fault faultInSigners(CommitteeSignatures signatures) {
-        if (signatures.count() < committee.quorum()) {
+    Fault atLeast(int needed, Signable statement, CommitteeSignatures signatures) {
+        if (signatures.count() < needed) {
             return Fault.TOO_FEW_SIGNATURES;
         }
-        return committee.has(signatures.entries().getLast().signer()) ? null : Fault.UNKNOWN_SIGNER;
+        if (!committee.has(signatures.entries().getLast().signer())) {
+            return Fault.UNKNOWN_SIGNER;
+        }
+        return scheme.verifyAll(claims(statement, signatures.entries())) ? null : Fault.BAD_SIGNATURE;
     }
 
     /** The signers must be in the committee. */
@@ -97,13 +103,18 @@ record CommitteeVerifier(Epoch epoch, Committee committee, SignatureScheme schem
 
     /** Builds a quorum from verified signatures, or returns empty while they are too few. */
     <S extends Signable> Optional<CommitteeSignatures> gather(S statement, Collection<Verified<Signed<S>>> candidates) {
+        return gather(committee.quorum(), statement, candidates);
+    }
+
+    <S extends Signable> Optional<CommitteeSignatures> gather(
+            int needed, S statement, Collection<Verified<Signed<S>>> candidates) {
         var bySigner = new TreeMap<Integer, Signature>();
         for (Verified<Signed<S>> candidate : candidates) {
             Signed<S> signed = candidate.value();
-            if (bySigner.size() < committee.quorum() && signed.statement().equals(statement)) {
+            if (bySigner.size() < needed && signed.statement().equals(statement)) {
                 bySigner.put(signed.signer(), signed.signature());
             }
         }
-        return bySigner.size() == committee.quorum() ? Optional.of(CommitteeSignatures.of(bySigner)) : Optional.empty();
+        return bySigner.size() == needed ? Optional.of(CommitteeSignatures.of(bySigner)) : Optional.empty();
     }
 }

@@ -1,5 +1,6 @@
 package granary.protocol.verify;
 
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleJoinCache;
@@ -19,13 +20,19 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** Verifies executors' attestations and seals, and the Merkle proofs under a seal. */
+/**
+ * Verifies executors' attestations and seals, and the Merkle proofs under a seal. A seal is judged by the committees of its own
+ * epoch. All other signatures must be of this verifier's epoch.
+ */
 public final class ExecutionVerifier {
+    private final Epoch epoch;
     private final CommitteeVerifier execution;
     private final OrderingVerifier ordering;
 
     ExecutionVerifier(Epoch epoch, SignatureScheme scheme, OrderingVerifier ordering) {
+        this.epoch = epoch;
         this.execution = new CommitteeVerifier(epoch, epoch.execution(), scheme);
         this.ordering = ordering;
     }
@@ -54,15 +61,46 @@ public final class ExecutionVerifier {
         return execution.gather(absence, candidates);
     }
 
+    /** Checks a seal that is to vouch for something new. Retired keys can make a seal of an ended epoch. */
+    public Verdict<Seal> presentSeal(Seal seal) {
+        return seal.epoch() < epoch.number() ? new Rejected<>(Fault.WRONG_EPOCH) : seal(seal);
+    }
+
+    /** Checks a seal of any known epoch. One of an ended epoch is historic. */
     public Verdict<Seal> seal(Seal seal) {
         if (!seal.state().root().equals(seal.attestation().stateRoot())) {
             return new Rejected<>(Fault.BAD_PROOF);
         }
-        Fault fault = execution.quorum(seal.attestation(), seal.executors());
-        if (fault == null) {
-            fault = ordering.faultInFinality(seal.attestation().block(), seal.finalization());
+        if (!epoch.knows(seal.epoch())) {
+            return new Rejected<>(Fault.UNKNOWN_EPOCH);
         }
-        return Verified.unless(fault, seal);
+        if (!epoch.isWithin(seal.epoch(), seal.height(), seal.timeMillis())) {
+            return new Rejected<>(Fault.WRONG_EPOCH);
+        }
+        Fault fault = execution.at(seal.epoch()).quorum(seal.attestation(), seal.executors());
+        return Verified.unless(fault == null ? faultInFinality(seal) : fault, seal);
+    }
+
+    private @Nullable Fault faultInFinality(Seal seal) {
+        BlockHeader header = seal.header();
+        if (header == null) {
+            return ordering.faultInFinality(seal.attestation().block(), seal.finalization());
+        }
+        return header.height() == seal.height()
+                        && header.timeMillis() == seal.timeMillis()
+                        && header.digest().equals(seal.attestation().block())
+                        && !header.isOpening()
+                ? ordering.faultInFinality(header, seal.finalization())
+                : Fault.NOT_FINALIZED;
+    }
+
+    /**
+     * Whether something is dated after the block that vouches for it. Retired keys could otherwise prove later events under
+     * a seal of their own epoch. While only the first epoch is known, nothing bounds a seal's own time, so this would gain
+     * nothing, and proofs keep the verdicts of release 0.2.
+     */
+    boolean isAnachronism(long timeMillis, long blockMillis) {
+        return timeMillis > blockMillis && epoch.number() > Epoch.FIRST_EPOCH;
     }
 
     public Verdict<ProvenBlock> block(Verified<Seal> verified, ProvenBlock block) {
@@ -74,7 +112,8 @@ public final class ExecutionVerifier {
                         record.height() - 1,
                         seal.height(),
                         seal.state().historyRoot());
-        return Verified.unless(proven ? null : Fault.BAD_PROOF, block);
+        return Verified.unless(
+                proven && !isAnachronism(record.timeMillis(), seal.timeMillis()) ? null : Fault.BAD_PROOF, block);
     }
 
     /** Checks many results of one block, whose record is then verified only once. All are rejected if one fails. */
@@ -88,7 +127,8 @@ public final class ExecutionVerifier {
         var joins = new MerkleJoinCache();
         for (ProvenResult proven : results) {
             Hash root = proven.path().rootFrom(proven.result().leaf(), proven.position(), record.results(), joins);
-            if (!record.resultsRoot().equals(root)) {
+            long opensMillis = proven.result().key().id().opensMillis(epoch.timing());
+            if (!record.resultsRoot().equals(root) || isAnachronism(opensMillis, record.timeMillis())) {
                 return new Rejected<>(Fault.BAD_PROOF);
             }
             receipts.add(new Verified<>(new Receipt(proven, block, seal.value())));
@@ -101,6 +141,7 @@ public final class ExecutionVerifier {
         BlockRecord record = block.record();
         var joins = new MerkleJoinCache();
         boolean proven = block(seal, block).holds()
+                && entries.stream().noneMatch(one -> isAnachronism(one.entry().timeMillis(), record.timeMillis()))
                 && entries.stream()
                         .allMatch(one -> record.entriesRoot()
                                 .equals(one.path().rootFrom(one.entry().hash(), one.index(), record.entries(), joins)));

@@ -35,7 +35,12 @@ public enum Fault {
     FALSE_ENTRIES("an entry was dropped, invented or altered"),
     WITHHELD_ENTRIES("the entries stop short of what must be shown"),
     BAD_SNAPSHOT("the snapshot does not match the signed root"),
-    NO_MISBEHAVIOUR("the evidence shows nothing wrong");
+    NO_MISBEHAVIOUR("the evidence shows nothing wrong"),
+    UNKNOWN_EPOCH("it is of an epoch whose handover is missing"),
+    WRONG_EPOCH("it was signed with the keys of one epoch, and is about another"),
+    BAD_CHARTER("the opening block's amendment cannot be enacted"),
+    NOT_READY("the charter's nodes have not signed that they are ready"),
+    RIVAL_HANDOVER("two handovers open one epoch with different blocks, so retired keys have been misused");
 
     private final String explanation;
 

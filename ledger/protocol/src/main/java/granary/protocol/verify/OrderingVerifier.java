@@ -17,25 +17,30 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Verifies orderers' votes, quorum certificates and finalized chain segments. */
+/**
+ * Verifies orderers' votes, quorum certificates and finalized chain segments. A single vote must be of the present epoch. A
+ * certificate is judged by the committee of its own view.
+ */
 public final class OrderingVerifier {
+    private final Epoch epoch;
     private final CommitteeVerifier ordering;
 
     OrderingVerifier(Epoch epoch, SignatureScheme scheme) {
+        this.epoch = epoch;
         ordering = new CommitteeVerifier(epoch, epoch.ordering(), scheme);
     }
 
     public Verdict<Signed<Vote>> vote(Signed<Vote> vote) {
-        return ordering.signed(vote);
+        return inPresentEpoch(ordering.signed(vote));
     }
 
     /** Returns a verdict on each vote, in order. They must have come from their voters' own links. */
     public List<Verdict<Signed<Vote>>> votes(List<Signed<Vote>> votes, KnownForgers forgers) {
-        return ordering.each(votes, forgers);
+        return ordering.each(votes, forgers).stream().map(this::inPresentEpoch).toList();
     }
 
     public Verdict<VoteCertificate> certificate(VoteCertificate certificate) {
-        return Verified.unless(ordering.quorum(certificate.vote(), certificate.voters()), certificate);
+        return Verified.unless(faultIn(certificate), certificate);
     }
 
     /** Makes a certificate once enough of the votes are this one. Each voter counts once, however often it is listed. */
@@ -44,7 +49,7 @@ public final class OrderingVerifier {
     }
 
     public Verdict<BlockHeader> finalized(BlockHeader header, VoteCertificate finalization) {
-        return Verified.unless(faultInFinality(header.digest(), finalization), header);
+        return Verified.unless(faultInFinality(header, finalization), header);
     }
 
     /**
@@ -85,13 +90,13 @@ public final class OrderingVerifier {
     public Verdict<Branch> branch(Branch branch) {
         return Verified.unless(
                 isLinked(branch.headers())
-                        ? faultInFinality(branch.headers().getLast().digest(), branch.finalization())
+                        ? faultInFinality(branch.headers().getLast(), branch.finalization())
                         : Fault.BROKEN_CHAIN,
                 branch);
     }
 
     private Verdict<ChainSegment> withFinalization(ChainSegment segment) {
-        return Verified.unless(faultInFinality(segment.finalized().digest(), segment.finalization()), segment);
+        return Verified.unless(faultInFinality(segment.finalized(), segment.finalization()), segment);
     }
 
     private static boolean isLinked(List<BlockHeader> headers) {
@@ -102,10 +107,37 @@ public final class OrderingVerifier {
         return new Verified<>(segment.value().finalization());
     }
 
+    /** Orderers can finalize only blocks of their own epoch, and the opening block of the next. */
+    @Nullable
+    Fault faultInFinality(BlockHeader header, VoteCertificate finalization) {
+        Fault fault = faultInFinality(header.digest(), finalization);
+        if (fault != null) {
+            return fault;
+        }
+        if (header.votingEpoch() != finalization.epoch()) {
+            return Fault.WRONG_EPOCH;
+        }
+        if (header.isOpening() && epoch.knows(header.epoch())) {
+            return header.equals(CharteredEpoch.openingOf(epoch.at(header.epoch()))) ? null : Fault.RIVAL_HANDOVER;
+        }
+        return epoch.isWithin(finalization.epoch(), header.height(), header.timeMillis()) ? null : Fault.WRONG_EPOCH;
+    }
+
     @Nullable
     Fault faultInFinality(Hash block, VoteCertificate finalization) {
-        return finalization.finalizes(block)
-                ? ordering.quorum(finalization.vote(), finalization.voters())
-                : Fault.NOT_FINALIZED;
+        return finalization.finalizes(block) ? faultIn(finalization) : Fault.NOT_FINALIZED;
+    }
+
+    private @Nullable Fault faultIn(VoteCertificate certificate) {
+        return epoch.knows(certificate.epoch())
+                ? ordering.at(certificate.epoch()).quorum(certificate.vote(), certificate.voters())
+                : Fault.UNKNOWN_EPOCH;
+    }
+
+    private Verdict<Signed<Vote>> inPresentEpoch(Verdict<Signed<Vote>> verdict) {
+        return verdict instanceof Verified<Signed<Vote>> vote
+                        && vote.value().statement().epoch() != epoch.number()
+                ? new Rejected<>(Fault.WRONG_EPOCH)
+                : verdict;
     }
 }

@@ -36,7 +36,8 @@ public final class OutcomeVerifier {
         }
         Fault fault = isAbout(key, proof)
                 ? proof.displacement()
-                        .map(signatures -> executors.quorum(new Displacement(key), signatures))
+                        .map(signatures ->
+                                executors.at(proof.receipt().seal().epoch()).quorum(new Displacement(key), signatures))
                         .orElse(null)
                 : Fault.WRONG_SUBJECT;
         return Verified.unless(fault, proof);

@@ -47,6 +47,13 @@ public final class StatementVerifier {
             return new Rejected<>(Fault.BAD_PROOF);
         }
         Fault fault = faultInChain(whole, chain);
+        long sealedMillis = statement.accountProof().seal().timeMillis();
+        if (fault == null
+                && chain.later().isEmpty()
+                && chain.entries().stream()
+                        .anyMatch(entry -> execution.isAnachronism(entry.timeMillis(), sealedMillis))) {
+            fault = Fault.FALSE_ENTRIES;
+        }
         boolean reachesEnd =
                 chain.later().isPresent() || statement.accountProof().seal().timeMillis() >= statement.toMillis() - 1;
         if (fault == null && (!reachesEnd || whole.after(chain).isPresent())) {

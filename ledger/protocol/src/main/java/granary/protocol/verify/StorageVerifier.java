@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies batch headers, holders' acknowledgements and availability certificates. It needs no transaction bytes, so
- * the ordering layer can use it.
+ * the ordering layer can use it. A header is judged under the epoch that it names. Acknowledgements and certificates must be
+ * of this verifier's epoch.
  */
 public final class StorageVerifier {
     private final Epoch epoch;
@@ -29,7 +30,6 @@ public final class StorageVerifier {
         this.epoch = epoch;
         this.scheme = scheme;
         storage = new CommitteeVerifier(epoch, epoch.storage(), scheme);
-        scheme.expect(epoch.lanes().stream().map(epoch::keyOf).toList());
     }
 
     public Verdict<SignedHeader> header(SignedHeader signed) {
@@ -74,7 +74,8 @@ public final class StorageVerifier {
         }
         var claims = new ArrayList<SignatureClaim>();
         for (SignedHeader signed : certificate.batches()) {
-            Fault fault = faultInForm(signed.header());
+            Fault fault =
+                    signed.header().epochNumber() == epoch.number() ? faultInForm(signed.header()) : Fault.WRONG_EPOCH;
             if (fault != null) {
                 return fault;
             }
@@ -96,7 +97,10 @@ public final class StorageVerifier {
     }
 
     private @Nullable Fault faultInForm(BatchHeader header) {
-        if (!epoch.hasLane(header.disperser())) {
+        if (!epoch.knows(header.epochNumber())) {
+            return Fault.UNKNOWN_EPOCH;
+        }
+        if (!epoch.at(header.epochNumber()).hasLane(header.disperser())) {
             return Fault.UNKNOWN_SIGNER;
         }
         return header.expiryMillis() - header.cutMillis() > epoch.timing().batchLifetimeMillis()
@@ -106,7 +110,8 @@ public final class StorageVerifier {
 
     private SignatureClaim claimOf(SignedHeader signed) {
         BatchHeader header = signed.header();
-        var message = Bytes.wrap(epoch.bytesToSign(SignedHeader.cut(header.id())));
-        return new SignatureClaim(epoch.keyOf(header.disperser()), message, signed.signature());
+        Epoch own = epoch.at(header.epochNumber());
+        var message = Bytes.wrap(own.bytesToSign(SignedHeader.cut(header.id())));
+        return new SignatureClaim(own.keyOf(header.disperser()), message, signed.signature());
     }
 }

@@ -3,6 +3,8 @@ package granary.protocol.verify;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Handover;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Epoch;
@@ -12,10 +14,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collector;
+import java.util.stream.Stream;
 
-/** The entry point to all verification for one network, with one verifier for each kind of signed data or proof. */
+/**
+ * The entry point to all verification for one network, with one verifier for each kind of signed data or proof. It is immutable,
+ * and knows one epoch and all those before it. A handover gives the verifier of the next.
+ */
 public final class Verifier {
     private final Epoch epoch;
+    private final SignatureScheme scheme;
     private final StorageVerifier storage;
     private final OrderingVerifier ordering;
     private final ExecutionVerifier execution;
@@ -29,7 +36,16 @@ public final class Verifier {
     }
 
     public Verifier(Epoch epoch, SignatureScheme scheme, BatchCode code) {
+        this(scheme, code, epoch);
+        scheme.expect(Stream.concat(epoch.terms().seated().stream(), epoch.lanes().stream())
+                .map(epoch::keyOf)
+                .toList());
+    }
+
+    /** Creates a verifier whose keys are not expected to sign again. */
+    private Verifier(SignatureScheme scheme, BatchCode code, Epoch epoch) {
         this.epoch = epoch;
+        this.scheme = scheme;
         storage = new StorageVerifier(epoch, scheme);
         ordering = new OrderingVerifier(epoch, scheme);
         execution = new ExecutionVerifier(epoch, scheme, ordering);
@@ -45,6 +61,83 @@ public final class Verifier {
 
     public Epoch epoch() {
         return epoch;
+    }
+
+    /** The header of the present epoch's opening block, or of block 0. */
+    public BlockHeader opening() {
+        return CharteredEpoch.openingOf(epoch);
+    }
+
+    /** The handover that began the present epoch, unless that is the first. */
+    public Optional<Handover> handover() {
+        return epoch instanceof CharteredEpoch later ? Optional.of(later.handover()) : Optional.empty();
+    }
+
+    /** The handovers that lead from genesis to the present epoch, in order. */
+    public List<Handover> handovers() {
+        return CharteredEpoch.handoversTo(epoch);
+    }
+
+    /** Returns the verifier as it was during a known epoch. This is cheap. */
+    public Verifier at(long number) {
+        return number == epoch.number() ? this : new Verifier(scheme, batches.code(), epoch.at(number));
+    }
+
+    /** Returns a verifier like this one for any epoch of the same network. */
+    public Verifier in(Epoch other) {
+        return new Verifier(other, scheme, batches.code());
+    }
+
+    /**
+     * Checks the handovers in order, and returns the verifier of the newest epoch. That is this same object if none is new. A
+     * handover of a known epoch is passed over, unless it is a valid rival of the known one.
+     */
+    public Verdict<Verifier> after(List<Handover> handovers) {
+        Epoch newest = epoch;
+        for (Handover handover : handovers) {
+            long number = handover.epoch();
+            if (!newest.knows(number - 1)) {
+                return new Rejected<>(Fault.UNKNOWN_EPOCH);
+            }
+            if (newest.knows(number)
+                    && CharteredEpoch.openingOf(newest.at(number)).equals(handover.header())) {
+                continue;
+            }
+            Verdict<Epoch> next = new CharterVerifier(newest.at(number - 1), scheme).handover(handover);
+            if (next instanceof Rejected<Epoch>(Fault fault)) {
+                return new Rejected<>(fault);
+            }
+            if (newest.knows(number)) {
+                return new Rejected<>(Fault.RIVAL_HANDOVER);
+            }
+            newest = next.orThrow().value();
+        }
+        return new Verified<>(newest.number() == epoch.number() ? this : in(newest));
+    }
+
+    /**
+     * Does as {@link #after}, with the one exception that a client makes. It gives up its newest handover for a rival with the
+     * same charter and a valid successor, since that charter's own members have then vouched for the rival. Otherwise a thief of
+     * retired keys who answered first could strand a new client for good.
+     */
+    public Verdict<Verifier> afterAsClient(List<Handover> handovers) {
+        Verdict<Verifier> verdict = after(handovers);
+        boolean mayYield =
+                verdict.equals(new Rejected<Verifier>(Fault.RIVAL_HANDOVER)) && epoch.number() > Epoch.FIRST_EPOCH;
+        return mayYield
+                        && at(epoch.number() - 1).after(handovers) instanceof Verified<Verifier> other
+                        && other.value().epoch.number() > epoch.number()
+                        && other.value().epoch.at(epoch.number()).charterHash().equals(epoch.charterHash())
+                ? other
+                : verdict;
+    }
+
+    public CharterVerifier charters() {
+        return new CharterVerifier(epoch, scheme);
+    }
+
+    public SignatureScheme scheme() {
+        return scheme;
     }
 
     public StorageVerifier storage() {
@@ -75,8 +168,22 @@ public final class Verifier {
         return batches;
     }
 
+    /** Checks evidence of any known epoch. */
     public Verdict<Evidence> evidence(Evidence evidence) {
-        boolean proven = switch (evidence) {
+        return Verified.unless(conviction(evidence).isPresent() ? null : Fault.NO_MISBEHAVIOUR, evidence);
+    }
+
+    /** Returns what the evidence proves, if anything. Signatures of different epochs never conflict. */
+    public Optional<Conviction> conviction(Evidence evidence) {
+        return epoch.history().reversed().stream()
+                .filter(known ->
+                        evidence.mayBeOf(known.number()) && at(known.number()).proves(evidence))
+                .findFirst()
+                .map(known -> Conviction.of(evidence, known, epoch));
+    }
+
+    private boolean proves(Evidence evidence) {
+        return switch (evidence) {
             case Evidence.ConflictingVotes(var first, var second) ->
                 first.signer() == second.signer()
                         && first.statement().conflictsWith(second.statement())
@@ -101,7 +208,6 @@ public final class Verifier {
                                 .holds())
                         .isPresent();
         };
-        return Verified.unless(proven ? null : Fault.NO_MISBEHAVIOUR, evidence);
     }
 
     /**

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * The points of a multi-scalar multiplication, each with its weight. Encoded points are buffered until every vector
  * lane has one to decode.
  */
-final class Terms {
+final class SumTerms {
     /** The {@linkplain Addends#load choice} that adds nothing: the first term is always the identity. */
     static final int NOTHING = 0;
 
@@ -27,7 +27,7 @@ final class Terms {
      * In the capacity, the identity counts as one term and a known point as two. A new instance must be cleared before
      * use.
      */
-    Terms(int capacity) {
+    SumTerms(int capacity) {
         table = new long[capacity * Addends.WORDS];
         weights = new Weights(capacity);
         addends.set(new Points());

@@ -1,0 +1,181 @@
+package granary.protocol.charter;
+
+import granary.protocol.charter.AmendmentRefusal.Reason;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Terms;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Decides whether terms may follow those of the present epoch. Every signer and every node makes these checks, which guard
+ * against mistakes. Whoever only verifies a handover does not, since a client that judged one differently could never follow the
+ * ledger again.
+ */
+public final class TermsCheck {
+    private final Epoch epoch;
+    private final Terms present;
+    private final Terms next;
+
+    private TermsCheck(Epoch epoch, Terms next) {
+        this.epoch = epoch;
+        this.present = epoch.terms();
+        this.next = next;
+    }
+
+    public static Optional<AmendmentRefusal> refusal(Epoch present, Terms next) {
+        var check = new TermsCheck(present, next);
+        return check.members()
+                .or(check::keys)
+                .or(check::layers)
+                .or(check::version)
+                .or(check::parameters)
+                .or(check::support);
+    }
+
+    private Optional<AmendmentRefusal> members() {
+        List<Member> members = next.members();
+        if (members.size() < present.members().size()) {
+            return Reason.BAD_MEMBERS.because(
+                    "a member is dropped from the list, but every member keeps its index for ever");
+        }
+        if (members.size() > Terms.MAX_MEMBERS) {
+            return Reason.BAD_MEMBERS.because("there are more than " + Terms.MAX_MEMBERS + " members");
+        }
+        if (members.stream().noneMatch(Member::governs)) {
+            return Reason.BAD_MEMBERS.because("no member would have a governance key");
+        }
+        for (NodeId node : next.seated()) {
+            int owner = next.seat(node).member();
+            if (owner < 0 || owner >= members.size() || !members.get(owner).governs()) {
+                return Reason.BAD_MEMBERS.because(node + " belongs to no member");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<AmendmentRefusal> keys() {
+        var everUsed = new HashSet<PublicKey>();
+        epoch.history()
+                .forEach(earlier -> everUsed.addAll(keysByPlace(earlier.terms()).values()));
+        Map<String, PublicKey> before = keysByPlace(present);
+        var seen = new HashSet<PublicKey>();
+        for (Map.Entry<String, PublicKey> entry : keysByPlace(next).entrySet()) {
+            String place = entry.getKey();
+            PublicKey key = entry.getValue();
+            boolean isNew = !key.equals(before.get(place));
+            if (isNew && everUsed.contains(key)) {
+                return Reason.BAD_KEY.because(place + " has been used in this network before, and must be a new key");
+            }
+            if (!seen.add(key)) {
+                return Reason.BAD_KEY.because(place + " is used twice");
+            }
+            if (isNew && !key.isAcceptable()) {
+                return Reason.BAD_KEY.because(place + " is not a key that can sign");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Map<String, PublicKey> keysByPlace(Terms terms) {
+        var keys = new LinkedHashMap<String, PublicKey>();
+        for (int index = 0; index < terms.members().size(); index++) {
+            Member member = terms.members().get(index);
+            if (!member.clientKey().equals(PublicKey.NONE)) {
+                keys.put("the client key of member " + index, member.clientKey());
+            }
+            if (member.governs() && !member.governanceKey().equals(member.clientKey())) {
+                keys.put("the governance key of member " + index, member.governanceKey());
+            }
+        }
+        terms.seated()
+                .forEach(node -> keys.put("the key of " + node, terms.seat(node).key()));
+        terms.observers().forEach(observer -> keys.put("the key of the observer " + observer.name(), observer.key()));
+        return keys;
+    }
+
+    private Optional<AmendmentRefusal> layers() {
+        if (next.storage().size() != present.storage().size()) {
+            return Reason.UNSAFE_LAYER.because("storage must keep its %d seats, since they number the pieces"
+                    .formatted(present.storage().size()));
+        }
+        for (Committee committee : next.committees()) {
+            if (committee.vacancies() > committee.faults()) {
+                return Reason.UNSAFE_LAYER.because(
+                        "%d of the %d %s seats would be vacant, but that layer survives only %d faulty"
+                                .formatted(
+                                        committee.vacancies(),
+                                        committee.size(),
+                                        committee.layer(),
+                                        committee.faults()));
+            }
+            for (int member = 0; member < next.members().size(); member++) {
+                if (excess(committee, member) > excess(present.committee(committee.layer()), member)) {
+                    return Reason.UNSAFE_LAYER.because(
+                            "%s would own %d of the %d %s nodes, but that layer survives only %d faulty"
+                                    .formatted(
+                                            next.members().get(member).name(),
+                                            committee.seatsOf(member),
+                                            committee.size(),
+                                            committee.layer(),
+                                            committee.faults()));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static int excess(Committee committee, int member) {
+        return Math.max(0, committee.seatsOf(member) - committee.faults());
+    }
+
+    private Optional<AmendmentRefusal> version() {
+        if (next.version() == present.version()) {
+            return Optional.empty();
+        }
+        if (next.version() != present.version() + 1) {
+            return Reason.BAD_VERSION.because(
+                    "version %d cannot follow version %d".formatted(next.version(), present.version()));
+        }
+        // A leaver that lacked the version would stop before it had handed over.
+        return next.committees().equals(present.committees())
+                ? Optional.empty()
+                : Reason.BAD_VERSION.because("a charter that raises the version may change no seat");
+    }
+
+    private Optional<AmendmentRefusal> parameters() {
+        if (next.version() == Epoch.PROTOCOL_VERSION && next.extension().length() > 0) {
+            return Reason.BAD_PARAMETERS.because("it has parameters that version " + next.version() + " does not know");
+        }
+        return next.capacity().misfit(next.members().size(), next.storage()).flatMap(Reason.BAD_PARAMETERS::because);
+    }
+
+    private Optional<AmendmentRefusal> support() {
+        if (next.version() != Epoch.PROTOCOL_VERSION) {
+            return Reason.UNSUPPORTED.because("this release cannot run version " + next.version());
+        }
+        if (!next.observers().isEmpty()) {
+            return Reason.UNSUPPORTED.because("this release cannot admit observers");
+        }
+        boolean sameMembers = next.members().size() == present.members().size()
+                && IntStream.range(0, next.members().size()).allMatch(index -> {
+                    Member member = next.members().get(index);
+                    return member.governs()
+                            && present.members()
+                                    .get(index)
+                                    .withGovernanceKey(member.governanceKey())
+                                    .equals(member);
+                });
+        return sameMembers
+                ? Optional.empty()
+                : Reason.UNSUPPORTED.because(
+                        "this release cannot admit, remove or rename a member, or change its client key");
+    }
+}
