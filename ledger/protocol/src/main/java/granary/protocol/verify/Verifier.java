@@ -182,6 +182,16 @@ public final class Verifier {
                 .map(known -> Conviction.of(evidence, known, epoch));
     }
 
+    /** Returns the epoch in which the evidence was signed. It checks signatures again only where nothing else tells. */
+    public Epoch epochOf(Verified<Evidence> verified) {
+        List<Epoch> possible = epoch.history().stream()
+                .filter(known -> verified.value().mayBeOf(known.number()))
+                .toList();
+        return possible.size() == 1
+                ? possible.getFirst()
+                : conviction(verified.value()).orElseThrow().epoch();
+    }
+
     private boolean proves(Evidence evidence) {
         return switch (evidence) {
             case Evidence.ConflictingVotes(var first, var second) ->

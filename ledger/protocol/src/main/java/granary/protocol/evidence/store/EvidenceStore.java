@@ -2,8 +2,11 @@ package granary.protocol.evidence.store;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.limit.MeteredDisk;
 import granary.protocol.message.OperatorMessage;
@@ -12,38 +15,46 @@ import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the evidence of Byzantine behaviour that a node has verified. One item of each kind is enough to prove a node
+ * Stores the evidence of Byzantine behaviour that a node has verified. One item of each kind is enough to prove a key
  * faulty, so only the first is kept, and a Byzantine node cannot fill the disk by misbehaving more.
  */
 public final class EvidenceStore {
     private static final byte[] FIRST_KEY = {0, 1};
     private static final byte[] PAST_KEYS = {0, 2};
-    private static final int KINDS = 5;
 
     private final Disk disk;
 
     /** The keys in the order kept. Each item is stored under a key of its own, so that listing reads no large values. */
     private final List<Bytes> kept = new ArrayList<>();
 
+    /** May be null in the first epoch, where each seat has had only one key. */
+    private @Nullable Verifier verifier;
+
     public EvidenceStore(Disk disk) {
         this.disk = disk;
-        disk.scan(FIRST_KEY, PAST_KEYS, KINDS * Committee.MAX_SIZE).forEach(entry -> kept.add(entry.key()));
+        disk.scan(FIRST_KEY, PAST_KEYS, Integer.MAX_VALUE).forEach(entry -> kept.add(entry.key()));
     }
 
-    /** Whether there is no need to gather, or check, more evidence like this. */
+    public void enter(Verifier present) {
+        verifier = present;
+    }
+
+    /** Whether there is no need to gather, or check, more evidence like this against the seat's present key. */
     public boolean has(Principal accused, Class<? extends Evidence> kind) {
-        return kept.contains(label(accused.toString(), kind));
+        return kept.contains(label(accused + (verifier == null ? "" : tenure(accused, verifier.epoch())), kind));
     }
 
     public void keep(Verified<Evidence> verified) {
         Evidence evidence = verified.value();
-        Bytes label = label(evidence.offender(), evidence.getClass());
+        String tenure = verifier == null ? "" : tenure(evidence.accused(), verifier.epochOf(verified));
+        Bytes label = label(evidence.offender() + tenure, evidence.getClass());
         if (!kept.contains(label)) {
             kept.add(label);
             disk.sync(new Writes().put(label.array(), new byte[0]).put(itemKey(label), evidence.encode()), () -> {});
@@ -74,6 +85,17 @@ public final class EvidenceStore {
         byte[] stored = key == null ? null : from.get(key);
         return new OperatorMessage.EvidenceItem(
                 request, stored == null ? null : UnreadableDataException.decodeStored(stored, Evidence::read));
+    }
+
+    /** Tells a later key from the founding key of its seat, whose label is as release 0.2 wrote it. */
+    private static String tenure(@Nullable Principal accused, Epoch signedIn) {
+        if (accused == null) {
+            return signedIn.number() == Epoch.FIRST_EPOCH ? "" : " in epoch " + signedIn.number();
+        }
+        Genesis genesis = signedIn.genesis();
+        boolean founded = accused instanceof NodeId node ? genesis.has(node) : genesis.hasLane(accused);
+        PublicKey key = signedIn.keyOf(accused);
+        return founded && genesis.keyOf(accused).equals(key) ? "" : " " + key;
     }
 
     private static Bytes label(String offender, Class<? extends Evidence> kind) {
