@@ -107,7 +107,7 @@ public final class ClientMachine implements Machine {
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
         watches = new WatchCounter(host.network());
-        var watching = new Host(host.clock(), watches, host.workers(), host.monitor(), host.random());
+        var watching = host.with(watches);
         receiptWatcher = new ReceiptWatcher(watching, epoch, member, new ExecutorSelector(epoch, member, peerHealth));
         var window = new SendWindow(epoch, member, host.clock());
         outbox = new TransactionOutbox(epoch.timing(), host.clock(), window, sender, receiptWatcher);

@@ -5,6 +5,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
+import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Network;
@@ -32,7 +33,7 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
 
     private final NavigableSet<Event> events =
             new TreeSet<>(Comparator.comparingLong(Event::dueMillis).thenComparingLong(Event::number));
-    private final Verifier verifier;
+    final Verifier verifier;
     private final ClientMachine client;
     private BiConsumer<NodeId, Message> script = (_, _) -> {};
     private long elapsedMillis;
@@ -41,7 +42,10 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
     ScriptedExecutors(Verifier verifier) {
         this.verifier = verifier;
         client = new ClientMachine(
-                verifier, 0, SampleGenesis.signer("client"), new Host(this, this, this, this, new SplittableRandom(1)));
+                verifier,
+                0,
+                SampleGenesis.signer("client"),
+                new Host(this, this, this, this, new SplittableRandom(1), new FixedMembership(verifier.epoch(), this)));
     }
 
     /** Puts one question to the client. The script hears each message that the client sends to an executor. */

@@ -8,6 +8,7 @@ import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.LeafRange;
@@ -28,7 +29,8 @@ class WaitingChecksTest {
     private static final long REPLY_BYTES = (10 << 20) - 1024;
 
     private final ScriptedExecutors ports = new ScriptedExecutors(SampleGenesis.VERIFIER);
-    private final Host host = new Host(ports, ports, ports, ports, new SplittableRandom(1));
+    private final Host host = new Host(
+            ports, ports, ports, ports, new SplittableRandom(1), new FixedMembership(ports.verifier.epoch(), ports));
     private final PeerHealth health = new PeerHealth(host);
     private final ResponseVerifier checks =
             new ResponseVerifier(SampleGenesis.VERIFIER, host, health, new LedgerClock(ports));

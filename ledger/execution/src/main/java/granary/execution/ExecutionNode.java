@@ -151,7 +151,7 @@ public final class ExecutionNode implements NodeMachine {
             case ClientId client -> fromClient(client, message);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
             case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
-            case NodeId node -> host.monitor().blame(node, Fault.UNEXPECTED_MESSAGE);
+            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         }
     }
 

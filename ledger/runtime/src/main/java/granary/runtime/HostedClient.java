@@ -74,7 +74,7 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
     void begin(Predicate<NodeId> dialed, Function<Host, M> factory) {
         incarnation.execute(() -> {
-            outermost = hooks.wrap(incarnation.host(links, metrics), host -> {
+            outermost = hooks.wrap(incarnation.host(links, metrics, links.epoch()), host -> {
                 machine = factory.apply(host);
                 return machine;
             });

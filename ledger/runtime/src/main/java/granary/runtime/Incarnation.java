@@ -1,6 +1,8 @@
 package granary.runtime;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Clock;
+import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Network;
@@ -37,8 +39,8 @@ final class Incarnation implements Executor, Clock, Workers {
         this.failed = failed;
     }
 
-    Host host(Network network, Monitor monitor) {
-        return new Host(this, network, this, monitor, new SecureRandom());
+    Host host(Network network, Monitor monitor, Epoch epoch) {
+        return new Host(this, network, this, monitor, new SecureRandom(), new FixedMembership(epoch, this));
     }
 
     boolean isOver() {

@@ -95,7 +95,8 @@ final class NodeDispatcher implements LinkListener {
         incarnation.attempt(() -> {
             Consumer<Message> toSelf =
                     message -> incarnation.execute(() -> tell(machine -> machine.receive(self, message)));
-            NodeMachine machine = factory.apply(incarnation.host(new NodeNetwork(self, links, toSelf), metrics));
+            NodeMachine machine =
+                    factory.apply(incarnation.host(new NodeNetwork(self, links, toSelf), metrics, links.epoch()));
             running = new RunningMachine(incarnation, machine);
             machine.start();
             incarnation.every(1000, this::status);

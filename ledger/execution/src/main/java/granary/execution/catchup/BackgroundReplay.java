@@ -77,12 +77,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         this.host = host;
         this.archive = archive;
         this.index = index;
-        Host background = new Host(
-                host.clock(),
-                host.network(),
-                new InBackground(host.workers()),
-                new OnlyBlames(host.monitor()),
-                host.random());
+        Host background = host.with(new InBackground(host.workers())).with(new OnlyBlames(host.monitor()));
         supply = new ExecutionQueue(verifier, background, evidenceStore, this);
         reader = chain.confirmedReader(background.workers(), supply, this::advance);
         reader.seek(1);

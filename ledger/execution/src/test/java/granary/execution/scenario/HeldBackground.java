@@ -16,7 +16,7 @@ final class HeldBackground {
     NodeFactory around(NodeFactory program) {
         return (identity, host, disk) -> program.create(
                 identity,
-                new Host(host.clock(), host.network(), around(host.workers()), host.monitor(), host.random()),
+                host.with(around(host.workers())),
                 disk);
     }
 

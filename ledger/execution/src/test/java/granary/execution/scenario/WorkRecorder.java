@@ -1,5 +1,6 @@
 package granary.execution.scenario;
 
+import granary.protocol.state.Entry;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.VoteMark;
@@ -23,7 +24,7 @@ final class WorkRecorder {
     NodeFactory around(NodeFactory program) {
         return (identity, host, disk) -> program.create(
                 identity,
-                new Host(host.clock(), host.network(), around(host.workers()), host.monitor(), host.random()),
+                host.with(around(host.workers())),
                 around(disk));
     }
 

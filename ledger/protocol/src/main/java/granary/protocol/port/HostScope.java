@@ -18,7 +18,7 @@ public final class HostScope {
     public HostScope(Host outer) {
         this.outer = outer;
         var ports = new Ports();
-        scoped = new Host(ports, ports, ports, outer.monitor(), outer.random());
+        scoped = new Host(ports, ports, ports, outer.monitor(), outer.random(), outer.membership());
     }
 
     public Host host() {

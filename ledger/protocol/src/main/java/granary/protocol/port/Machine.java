@@ -1,5 +1,6 @@
 package granary.protocol.port;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 
@@ -13,8 +14,14 @@ public interface Machine {
 
     void receive(Peer sender, Message message);
 
-    /** A link came up. Whatever was sent to that peer before may have been lost. */
+    /** A link came up, or its two ends are in one epoch again. Whatever was sent to that peer before may have been lost. */
     default void connected(Peer peer) {}
 
     default void disconnected(Peer peer) {}
+
+    /**
+     * A client's machine is in this epoch from now on. It enters each epoch in turn. A {@link NodeMachine} is told by its own
+     * method instead.
+     */
+    default void enter(Epoch epoch) {}
 }

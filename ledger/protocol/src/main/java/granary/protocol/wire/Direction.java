@@ -1,7 +1,9 @@
 package granary.protocol.wire;
 
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
 import granary.protocol.wire.generated.EnvelopeProto.Envelope;
 
@@ -18,7 +20,8 @@ public record Direction(End from, End to) {
 
         public static End of(Peer peer) {
             return switch (peer) {
-                case ClientId _ -> MEMBER;
+                case ClientId _, Outsider _ -> MEMBER;
+                case Guest guest -> of(guest.seat());
                 case NodeId node ->
                     switch (node.layer()) {
                         case STORAGE -> HOLDER;

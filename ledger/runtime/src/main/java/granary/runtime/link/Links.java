@@ -4,7 +4,9 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.port.Monitor;
@@ -198,7 +200,7 @@ public final class Links implements Network {
         return challenges;
     }
 
-    Epoch epoch() {
+    public Epoch epoch() {
         return epoch;
     }
 
@@ -236,6 +238,7 @@ public final class Links implements Network {
         switch (proven) {
             case NodeId node -> admitNode(node, channel);
             case ClientId client -> admitClient(client.member(), channel);
+            case Guest _, Outsider _ -> Link.abort(channel);
         }
     }
 

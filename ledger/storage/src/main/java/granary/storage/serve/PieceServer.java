@@ -1,5 +1,7 @@
 package granary.storage.serve;
 
+import granary.protocol.genesis.Guest;
+import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
@@ -43,6 +45,7 @@ public final class PieceServer {
         StoredPiece cached = cache.get(key);
         switch (reader) {
             case ClientId client -> members.serve(client.member(), reader, key, cached);
+case Guest _, Outsider _ -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
             case NodeId(Layer layer, int index) -> {
                 switch (layer) {
                     case EXECUTION -> executors.serve(index, reader, key, cached);

@@ -76,7 +76,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
         this.host = host;
         this.plots = plots;
         this.intensity = intensity;
-        this.honest = honest.apply(new Host(host.clock(), new Tapped(), host.workers(), host.monitor(), host.random()));
+        this.honest = honest.apply(host.with(new Tapped()));
     }
 
     public M honest() {

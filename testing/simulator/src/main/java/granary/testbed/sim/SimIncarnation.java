@@ -1,5 +1,6 @@
 package granary.testbed.sim;
 
+import granary.protocol.port.FixedMembership;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -59,7 +60,7 @@ final class SimIncarnation implements Clock, Network, Workers {
     }
 
     void begin() {
-        var host = new Host(this, this, this, process.monitor(), world.freshRandom());
+        var host = new Host(this, this, this, process.monitor(), world.freshRandom(), new FixedMembership(world.genesis(), this));
         if (process instanceof SimNode) {
             keepUp();
         }

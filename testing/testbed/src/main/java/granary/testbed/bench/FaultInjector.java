@@ -1,5 +1,6 @@
 package granary.testbed.bench;
 
+import granary.protocol.genesis.MemberId;
 import granary.localnet.LocalNetwork;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.NodeId;
@@ -83,9 +84,8 @@ final class FaultInjector {
     }
 
     Faultable faultable(Peer target) {
-        return switch (target) {
-            case NodeId node -> new FaultedNode(new Controls(node));
-            case ClientId client -> members.faultable(client.member());
+        return switch (target.principal()) { case NodeId node -> new FaultedNode(new Controls(node));
+            case MemberId(int member) -> members.faultable(member);
         };
     }
 

@@ -1,5 +1,6 @@
 package granary.testbed.sim.cost;
 
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
@@ -62,21 +63,21 @@ public final class Resources {
     }
 
     private int ownLinkOf(Peer process) {
-        return switch (process) {
+        return switch (process.principal()) {
             case NodeId node -> genesis.nodes().indexOf(node);
-            case ClientId client -> genesis.nodes().size() + client.member();
+            case MemberId(int member) -> genesis.nodes().size() + member;
         };
     }
 
     private int machineOf(Peer process) {
-        return switch (process) {
+        return switch (process.principal()) {
             case NodeId node ->
                 switch (node.layer()) {
                     case STORAGE -> Hardware.dispersersFirst(genesis).indexOf(node) % SHARED_MACHINES;
                     case ORDERING -> (genesis.storage().size() + node.index()) % SHARED_MACHINES;
                     case EXECUTION -> SHARED_MACHINES + CLIENT_MACHINES + node.index();
                 };
-            case ClientId client -> SHARED_MACHINES + client.member() % CLIENT_MACHINES;
+            case MemberId(int member) -> SHARED_MACHINES + member % CLIENT_MACHINES;
         };
     }
 }

@@ -1,5 +1,6 @@
 package granary.testbed.scenario.release;
 
+import granary.protocol.state.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
@@ -115,8 +116,7 @@ class BadReleaseTest {
         };
         return (identity, host, disk) -> good.create(
                 new NodeIdentity(identity.self(), identity.signer(), new Verifier(identity.genesis(), broken)),
-                new Host(
-                        host.clock(), host.network(), host.workers(), new BlamingNobody(host.monitor()), host.random()),
+                host.with(new BlamingNobody(host.monitor())),
                 disk);
     }
 

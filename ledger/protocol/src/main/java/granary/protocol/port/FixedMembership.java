@@ -1,0 +1,31 @@
+package granary.protocol.port;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.Amendment;
+import granary.protocol.genesis.Epoch;
+import java.util.Optional;
+
+/** The membership of a machine that runs without links to a ledger, and so stays in one epoch. */
+public record FixedMembership(Epoch epoch, Clock clock) implements Membership {
+    @Override
+    public Optional<Amendment> pending() {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<Enactment> enactable(long blockTimeMillis) {
+        return Optional.empty();
+    }
+
+    @Override
+    public void finalized(Block opening, VoteCertificate finalization) {}
+
+    @Override
+    public void echo(Block opening, VoteCertificate finalization) {}
+
+    @Override
+    public void confirmEpoch(Runnable confirmed) {
+        clock.after(0, confirmed);
+    }
+}
