@@ -3,9 +3,9 @@ package granary.ordering;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.ChainScrubber;
-import granary.ordering.chain.FinalizedChain;
 import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.WriteCoalescingDisk;
+import granary.ordering.consensus.NewcomerSync;
 import granary.ordering.consensus.Simplex;
 import granary.ordering.vote.VoteSigner;
 import granary.protocol.chain.Block;
@@ -17,46 +17,45 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.ChainMessage.Ancestors;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.HeadersRequest;
-import granary.protocol.message.ChainMessage.Tip;
-import granary.protocol.message.ChainMessage.TipRequest;
-import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
-import granary.protocol.message.OrderingMessage;
-import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.Writes;
-import granary.protocol.verify.Fault;
 
-/** The entry point of an ordering node, which builds its parts and routes each message to one of them. */
+/**
+ * The entry point of an ordering node. The chain, its server and the vote signer last as long as the node. All else is an
+ * {@link OrdererRole}, which begins afresh in each epoch, as after a restart.
+ */
 public final class OrderingNode implements NodeMachine {
     private final Host host;
+    private final Disk disk;
+    private final EvidenceStore evidenceStore;
     private final EvidenceServer evidence;
+    private final BlockTree tree;
     private final ChainServer server;
-    private final FinalizedChain chain;
-    private final CertificateStore certificates;
-    private final Simplex simplex;
-    private final ChainScrubber scrubber;
+    private final VoteSigner voteSigner;
+    private HostScope scope;
+    private OrdererRole role;
 
     public OrderingNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
-        var deferring = new WriteCoalescingDisk(disk, host.clock());
-        var tree = BlockTree.on(deferring, identity.epoch());
-        var evidenceStore = new EvidenceStore(disk);
+        this.disk = new WriteCoalescingDisk(disk, host.clock());
+        tree = BlockTree.on(this.disk, identity.epoch());
+        evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
-        chain = tree.chain();
-        server = new ChainServer(host, deferring, chain);
-        certificates = tree.certificates();
-        simplex = new Simplex(identity, host, deferring, tree, evidenceStore, server);
-        scrubber = new ChainScrubber(identity.verifier(), host, deferring, tree.chain());
+        server = new ChainServer(host, this.disk, tree.chain());
+        voteSigner = new VoteSigner(identity, this.disk, tree.certificates(), host.random());
+        scope = new HostScope(host);
+        role = roleOf(identity, scope.host());
     }
 
     /**
@@ -85,46 +84,51 @@ public final class OrderingNode implements NodeMachine {
 
     @Override
     public void start() {
-        simplex.start();
-        scrubber.start();
+        role.start();
+    }
+
+    @Override
+    public void enter(NodeIdentity identity) {
+        role.stop();
+        scope.close();
+        scope = new HostScope(host);
+        role = roleOf(identity, scope.host());
+        role.start();
     }
 
     @Override
     public NodeStatus status() {
-        return simplex.status();
+        return role.status();
+    }
+
+    @Override
+    public boolean isComplete() {
+        return role.isComplete();
+    }
+
+    @Override
+    public void onEnactable() {
+        role.step();
     }
 
     @Override
     public void receive(Peer sender, Message message) {
         switch (message) {
-            case OrderingMessage ordering
-            when sender instanceof NodeId node && node.layer() == Layer.ORDERING -> simplex.receive(node, ordering);
-            case Acknowledged(var acknowledgement)
-            when sender.equals(NodeId.storage(acknowledgement.holder())) -> simplex.onAcknowledged(acknowledgement);
-            case Progress progress
-            when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onProgress(node, progress);
-            case Ancestors(var segment)
-            when sender instanceof NodeId node && node.layer() == Layer.EXECUTION -> simplex.onAncestors(node, segment);
             case BlocksRequest request -> server.onBlocksRequest(sender, request);
             case AncestorsRequest request -> server.onAncestorsRequest(sender, request);
             case HeadersRequest request -> server.onHeadersRequest(sender, request);
-            case TipRequest request -> {
-                if (simplex.hasCaughtUp()) {
-                    VoteCertificate latest =
-                            certificates.latestAbove(chain.head().view());
-                    host.network()
-                            .send(sender, new Tip(request.nonce(), chain.head(), chain.headFinalization(), latest));
-                }
-            }
+            case HistoryRequest request
+            when sender.principal() instanceof NodeId seat && seat.layer() == Layer.ORDERING ->
+                server.onHistoryRequest(sender, request);
             case EvidenceRequest request -> evidence.onRequest(sender, request);
-            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+            default -> role.receive(sender, message);
         }
     }
 
     @Override
     public void connected(Peer peer) {
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
-            simplex.onConnected(node);
+            role.connected(node);
         }
     }
 
@@ -132,7 +136,24 @@ public final class OrderingNode implements NodeMachine {
     public void disconnected(Peer peer) {
         server.forget(peer);
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
-            simplex.step();
+            role.step();
         }
+    }
+
+    /** Brings the lasting parts into the identity's epoch, from any earlier one, and builds the rest. */
+    private OrdererRole roleOf(NodeIdentity identity, Host scoped) {
+        voteSigner.enter(identity);
+        tree.enter(identity.epoch());
+        evidenceStore.enter(identity.verifier());
+        return switch (identity.role()) {
+            case SEATED ->
+                new OrdererRole.Seated(
+                        scoped,
+                        tree,
+                        new Simplex(identity, scoped, disk, tree, voteSigner, evidenceStore, server),
+                        new ChainScrubber(identity.verifier(), scoped, disk, tree.chain()));
+            case NEWCOMER -> new OrdererRole.Joining(new NewcomerSync(identity, scoped, disk, tree, voteSigner));
+            case LEAVER, RETIRED -> new OrdererRole.Leaving(tree);
+        };
     }
 }

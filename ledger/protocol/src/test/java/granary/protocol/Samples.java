@@ -13,6 +13,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.ReadySignatures;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Ed25519;
@@ -171,6 +172,9 @@ public final class Samples {
                 new ExecutionMessage.Voided(OWN_HEADER),
                 new StorageMessage.Pieces(batch, BATCH.pieces().subList(0, 2)),
                 new OrderingMessage.Proposal(BLOCK_1, vote),
+                new OrderingMessage.OpeningProposal(
+                        BLOCK_1, vote, ReadySignatures.of(Map.of(NodeId.storage(2), vote.signature()))),
+                new OrderingMessage.RepeatedProposal(BLOCK_1, vote, 7),
                 new OrderingMessage.Cast(vote),
                 new OrderingMessage.Certified(FINALIZATION),
                 new OrderingMessage.CertificatesRequest(3, Long.MAX_VALUE),

@@ -66,7 +66,7 @@ final class AncestorWalk {
         }
         return view > headView
                 ? new Ancestry.Missing(new BlockRequest(digest))
-                : Ancestry.Known.endingOn(requireNonNull(pending.get(topView, top)), withBatches.reversed());
+                : Ancestry.Known.endingOn(topView, requireNonNull(pending.get(topView, top)), withBatches.reversed());
     }
 
     /** Returns as much as one step can cover, which is nothing if the block is not here. */

@@ -20,20 +20,26 @@ public sealed interface Ancestry {
     /**
      * This node has every ancestor down to the head of the finalized chain.
      *
+     * @param view the view that notarized the parent. It is the one in the parent's header, unless that is an opening block
      * @param reservations the reservations as the parent leaves them
      * @param unfinalized the ancestors above the chain's head that name any batch, oldest first
      * @param batches the batches that those ancestors name
      */
-    record Known(BlockHeader parent, Reservations reservations, List<Outline> unfinalized, Set<Hash> batches)
+    record Known(long view, BlockHeader parent, Reservations reservations, List<Outline> unfinalized, Set<Hash> batches)
             implements Ancestry {
         static Known atHeadOf(FinalizedChain chain) {
-            return new Known(chain.head(), chain.headReservations(), List.of(), Set.of());
+            return new Known(chain.head().view(), chain.head(), chain.headReservations(), List.of(), Set.of());
         }
 
-        static Known endingOn(Block parent, List<Outline> unfinalized) {
+        static Known endingOn(long view, Block parent, List<Outline> unfinalized) {
             var batches = new HashSet<Hash>();
             unfinalized.forEach(ancestor -> batches.addAll(ancestor.batches()));
-            return new Known(parent.header(), parent.reservations(), unfinalized, batches);
+            return new Known(view, parent.header(), parent.reservations(), unfinalized, batches);
+        }
+
+        /** Whether the parent would open the next epoch, and so can have no child in this one. */
+        public boolean endsEpoch() {
+            return parent.view() > view;
         }
 
         /** Returns the budget of a child block with the given time. */

@@ -2,11 +2,11 @@ package granary.ordering.chain;
 
 import static java.util.Objects.requireNonNull;
 
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
+import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.port.Disk;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class BlockTree {
     private final AncestorWalk ancestors;
 
     private BlockTree(Disk disk, Epoch epoch) {
-        certificates = new CertificateStore(disk, epoch.ordering());
+        certificates = new CertificateStore(disk, epoch);
         chain = new FinalizedChain(epoch, disk);
         pending = new PendingBlocks(disk);
         ancestors = new AncestorWalk(chain, pending);
@@ -50,13 +50,19 @@ public final class BlockTree {
         return certificates;
     }
 
-    /** A block needs a notarized parent, and a nullification of every view between the two. */
-    public Ancestry under(BlockHeader header) {
-        long parentView = header.parentView();
-        if (parentView < certificates.finalizedView() || parentView >= header.view()) {
+    /** Makes the epoch's opening block final, unless the chain has passed it. Nothing of an earlier epoch counts from then on. */
+    public void enter(Epoch epoch) {
+        certificates.enter(epoch);
+        chain.enter(epoch);
+    }
+
+    /** A proposal needs a notarized base, and a nullification of every view between the two. */
+    public Ancestry under(Proposed proposal) {
+        long parentView = proposal.baseView();
+        if (parentView < certificates.finalizedView() || parentView >= proposal.view()) {
             return new Ancestry.Impossible();
         }
-        long openView = certificates.highestNotNullified(parentView, header.view() - 1);
+        long openView = certificates.highestNotNullified(parentView, proposal.view() - 1);
         if (openView > parentView) {
             return missingCertificateOf(openView);
         }
@@ -64,7 +70,7 @@ public final class BlockTree {
         if (parent == null) {
             return missingCertificateOf(parentView);
         }
-        return parent.equals(header.parent()) ? ancestors.downFrom(parentView, parent) : new Ancestry.Impossible();
+        return parent.equals(proposal.base()) ? ancestors.downFrom(parentView, parent) : new Ancestry.Impossible();
     }
 
     /** What this node would build on now: the highest notarized block, if every view since was nullified. */

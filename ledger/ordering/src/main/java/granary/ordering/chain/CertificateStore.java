@@ -7,6 +7,7 @@ import granary.protocol.chain.Vote.Choice;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
@@ -32,6 +33,9 @@ public final class CertificateStore {
     private final Disk disk;
     private final ViewTable<VoteCertificate> stored;
     private final long skippedView;
+    /** The view of the epoch's opening block. The handover counts as its finalization. */
+    private long openingView;
+
     private long highestView;
     private @Nullable VoteCertificate highestNotarization;
     private @Nullable VoteCertificate highestFinalization;
@@ -41,12 +45,14 @@ public final class CertificateStore {
 
     private long nullifiedThroughView;
 
-    CertificateStore(Disk disk, Committee orderers) {
+    CertificateStore(Disk disk, Epoch epoch) {
+        Committee orderers = epoch.ordering();
         this.disk = disk;
         skippedView = OrderingTable.SKIPPED.number(disk);
         highestView = skippedView;
         OrderingTable.CERTIFICATES.forEach(disk, VoteCertificate::read, certificate -> {
-            if (certificate.voters().entries().stream().anyMatch(voter -> !orderers.has(voter.signer()))) {
+            if (certificate.view() > epoch.openingView()
+                    && certificate.voters().entries().stream().anyMatch(voter -> !orderers.has(voter.signer()))) {
                 throw new UnreadableDataException("a stored certificate names a voter that does not exist");
             }
             noteIfHighest(certificate);
@@ -59,6 +65,14 @@ public final class CertificateStore {
                         VoteCertificate::view,
                         VoteCertificate::vote),
                 CERTIFICATES_IN_MEMORY);
+        enter(epoch);
+    }
+
+    void enter(Epoch epoch) {
+        openingView = epoch.openingView();
+        highestView = Math.max(highestView, openingView);
+        highestNotarization = viewOf(highestNotarization) > openingView ? highestNotarization : null;
+        highestFinalization = viewOf(highestFinalization) > openingView ? highestFinalization : null;
     }
 
     public long highestView() {
@@ -70,7 +84,7 @@ public final class CertificateStore {
     }
 
     public long finalizedView() {
-        return viewOf(highestFinalization);
+        return Math.max(openingView, viewOf(highestFinalization));
     }
 
     /** A finalization also proves a notarization. */
@@ -159,7 +173,9 @@ public final class CertificateStore {
      */
     public Stream<VoteCertificate> downFrom(long view) {
         return stored.downFrom(
-                view, Comparator.comparing(certificate -> certificate.vote().choice()));
+                        view,
+                        Comparator.comparing(certificate -> certificate.vote().choice()))
+                .takeWhile(certificate -> certificate.view() > openingView);
     }
 
     /** The view's own certificates stay, so the highest one is never dropped. */

@@ -19,10 +19,7 @@ public final class ChainReset {
      */
     public static void to(@Nullable ChainSegment base, long skippedView, Disk disk, Writes writes) {
         long keptHeight = base == null ? 0 : highestToKeep(base.last(), disk);
-        for (OrderingTable table :
-                List.of(OrderingTable.FINAL_BLOCKS, OrderingTable.FINALIZATIONS, OrderingTable.GAPS)) {
-            writes.deleteRange(table.key(keptHeight + 1), table.key(Long.MAX_VALUE));
-        }
+        dropAbove(keptHeight, writes);
         for (OrderingTable table : List.of(
                 OrderingTable.VOTES,
                 OrderingTable.CERTIFICATES,
@@ -49,6 +46,14 @@ public final class ChainReset {
                         new FinalizedChain.Gap(keptHeight + 1, header).encode());
             }
         }
+    }
+
+    static Writes dropAbove(long keptHeight, Writes writes) {
+        for (OrderingTable table :
+                List.of(OrderingTable.FINAL_BLOCKS, OrderingTable.FINALIZATIONS, OrderingTable.GAPS)) {
+            writes.deleteRange(table.key(keptHeight + 1), table.key(Long.MAX_VALUE));
+        }
+        return writes;
     }
 
     /** Nothing is kept of a chain that proves to be another branch. */

@@ -31,6 +31,9 @@ public final class ChainScrubber {
     private final Disk disk;
     private final FinalizedChain chain;
 
+    /** A task that outlasts its epoch may meet blocks that its verifier cannot judge. */
+    private volatile boolean stopped;
+
     private record Checked(long height, Optional<FinalizedChain.Gap> absent) {}
 
     public ChainScrubber(Verifier verifier, Host host, Disk disk, FinalizedChain chain) {
@@ -43,6 +46,10 @@ public final class ChainScrubber {
     /** Resumes where the last incarnation stopped, or a node that restarts often would never reach its newer blocks. */
     public void start() {
         scrubAfter(SLICE_MILLIS, OrderingTable.SCRUBBED.number(disk));
+    }
+
+    public void stop() {
+        stopped = true;
     }
 
     private void scrubAfter(long delayMillis, long scrubbedHeight) {
@@ -62,7 +69,8 @@ public final class ChainScrubber {
         if (slice.isEmpty()) {
             return new Checked(fromHeight - 1, AbsentBlocks.from(disk, fromHeight, topHeight));
         }
-        if (!holds(stored, slice.get())) {
+
+        if (!holds(stored, slice.get()) && !stopped) {
             throw new UnreadableDataException("the blocks from height " + fromHeight + " do not verify as finalized");
         }
         return new Checked(slice.get().last().height(), Optional.empty());

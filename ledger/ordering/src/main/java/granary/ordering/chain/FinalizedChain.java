@@ -17,6 +17,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,6 +60,7 @@ public final class FinalizedChain implements ServedChain {
     /** The blocks that are on their way to the disk, by height. */
     private final Map<Long, Block> unwritten = new HashMap<>();
 
+    private Epoch epoch;
     private BlockHeader head;
     private Hash headDigest;
     private Reservations headReservations;
@@ -92,6 +94,7 @@ public final class FinalizedChain implements ServedChain {
 
     FinalizedChain(Epoch epoch, Disk disk) {
         this.disk = disk;
+        this.epoch = epoch;
         batchLifetimeMillis = epoch.timing().batchLifetimeMillis();
         OrderingTable.GAPS.all(disk, Gap::read).forEach(gap -> gaps.put(gap.fromHeight(), gap));
         Block block = OrderingTable.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
@@ -164,10 +167,16 @@ public final class FinalizedChain implements ServedChain {
         return gaps.values().stream().mapToLong(Gap::blocks).sum();
     }
 
-    /** Whether no gap could hide a batch that has not expired. While one could, {@link #hasOrdered} may be wrong. */
+    /** Whether the head opens the next epoch, so that this one's orderers have nothing more to decide. */
+    public boolean hasEnded() {
+        return head.epoch() > epoch.number();
+    }
+
+    /** Whether no gap could hide a batch of this epoch that has not expired. While one could, {@link #hasOrdered} may be wrong. */
     public boolean knowsLiveBatches() {
         return highestGap()
-                .map(gap -> gap.above().timeMillis() <= head.timeMillis() - batchLifetimeMillis)
+                .map(gap -> gap.above().view() <= epoch.openingView()
+                        || gap.above().timeMillis() <= head.timeMillis() - batchLifetimeMillis)
                 .orElse(true);
     }
 
@@ -180,6 +189,28 @@ public final class FinalizedChain implements ServedChain {
         List<BatchHeader> taken = List.copyOf(newlyOrdered);
         newlyOrdered.clear();
         return taken;
+    }
+
+    void enter(Epoch entered) {
+        epoch = entered;
+        if (entered instanceof CharteredEpoch later
+                && head.view() <= later.openingView()
+                && !head.equals(later.handover().header())) {
+            BlockHeader opening = later.handover().header();
+            if (opening.height() <= head.height() + 1 && !opening.follows(head)) {
+                forgetLosingBranch();
+            }
+            extend(List.of(later.handover().block()), later.handover().finalization());
+        }
+    }
+
+    private void forgetLosingBranch() {
+        disk.write(ChainReset.dropAbove(0, new Writes()), () -> {});
+        gaps.clear();
+        recent.clear();
+        unwritten.clear();
+        head = BlockHeader.first(epoch);
+        writtenHeight = 0;
     }
 
     /** Adds consecutive blocks above the head, the last of which the finalization names. */
@@ -316,6 +347,14 @@ public final class FinalizedChain implements ServedChain {
     private void store(List<Block> blocks, Writes writes, Runnable written) {
         for (Block block : blocks) {
             writes.put(OrderingTable.FINAL_BLOCKS.key(block.height()), block.encode());
+            if (block.header().isOpening()
+                    && epoch.ofHeight(block.height()) instanceof CharteredEpoch opened
+                    && opened.handover().header().equals(block.header())) {
+                // Segments end at an opening block, so it needs a finalization of its own.
+                writes.put(
+                        OrderingTable.FINALIZATIONS.key(block.height()),
+                        opened.handover().finalization().encode());
+            }
             unwritten.put(block.height(), block);
             rememberBatches(block);
         }

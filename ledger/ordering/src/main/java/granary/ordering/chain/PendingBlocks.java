@@ -48,8 +48,10 @@ public final class PendingBlocks {
             return new Held(block.digest(), block);
         }
 
+        /** Many views may vote on an opening block. It is filed just above its parent, and goes once the chain has passed that. */
         long view() {
-            return block.header().view();
+            BlockHeader header = block.header();
+            return header.isOpening() ? header.parentView() + 1 : header.view();
         }
 
         @Override
@@ -70,7 +72,17 @@ public final class PendingBlocks {
                 BLOCKS_IN_MEMORY);
     }
 
+    /** Finds a block on which that view votes. */
     public @Nullable Block get(long view, Hash digest) {
+        Block filed = filedUnder(view, digest);
+        if (filed != null) {
+            return filed;
+        }
+        Block elsewhere = get(digest);
+        return elsewhere != null && elsewhere.header().isOpening() ? elsewhere : null;
+    }
+
+    private @Nullable Block filedUnder(long view, Hash digest) {
         return among(blocks.in(view).stream(), digest);
     }
 
@@ -80,7 +92,7 @@ public final class PendingBlocks {
             return among(blocks.recentFrom(0), digest);
         }
         byte[] view = disk.get(OrderingTable.PENDING_VIEWS.key(0, digest));
-        return view == null ? null : get(UnreadableDataException.decodeStored(view, LayoutReader::i64), digest);
+        return view == null ? null : filedUnder(UnreadableDataException.decodeStored(view, LayoutReader::i64), digest);
     }
 
     /** Whether {@link #get(Hash)} would have to read the disk. */
@@ -116,7 +128,7 @@ public final class PendingBlocks {
         int bytes = 0;
         for (Block block = get(topView, top);
                 block != null && wanted.test(block.header()) && bytes < maxBytes;
-                block = get(block.header().parentView(), block.header().parent())) {
+                block = filedUnder(block.header().parentView(), block.header().parent())) {
             found.add(block);
             bytes += block.bytes();
         }
@@ -125,7 +137,7 @@ public final class PendingBlocks {
 
     public void hold(Block block) {
         var held = new Held(block.digest(), block);
-        if (get(held.view(), held.digest()) == null) {
+        if (filedUnder(held.view(), held.digest()) == null) {
             var writes = new Writes();
             Runnable written = blocks.put(
                     held,

@@ -114,6 +114,10 @@ final class OrderingReadiness {
                 && chain.knowsLiveBatches();
     }
 
+    boolean holdsWholeChain() {
+        return history == History.COMPLETE;
+    }
+
     /** The lag is measured against verified finalizations, so no Byzantine peer can inflate it. */
     void report(Monitor monitor) {
         monitor.gauge(
@@ -165,7 +169,10 @@ final class OrderingReadiness {
         }
         long stalledMillis = nowMillis - STALLED_MILLIS - 2 * deadline.stretchMillis();
         if (viewEnteredMillis < stalledMillis) {
-            return Optional.of("it cannot reach a quorum of orderers, and is still in view " + view);
+            return Optional.of(
+                    chain.hasEnded()
+                            ? "the next epoch's opening block is final, and too few executors have echoed it"
+                            : "it cannot reach a quorum of orderers, and is still in view " + view);
         }
         return finalityNearMillis < stalledMillis
                 ? Optional.of("it is in view " + view + ", and nothing has been finalized since view "

@@ -32,6 +32,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.serve.ChainServer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ExecutionMessage.Progress;
 import granary.protocol.message.NodeStatus;
@@ -45,7 +46,7 @@ import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
-import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
 import granary.protocol.port.Disk;
@@ -91,27 +92,32 @@ public final class Simplex {
     private final Voter voter;
     private final RollbackCheck rollbackCheck;
     private final OrderingReadiness readiness;
+    private final EpochEnd end;
     private long enteredView;
     private long settledView;
     private long settledHeight;
+    private boolean stopped;
 
     public Simplex(
             NodeIdentity identity,
             Host host,
             Disk disk,
             BlockTree tree,
+            VoteSigner voteSigner,
             EvidenceStore evidenceStore,
             ChainServer server) {
         this.identity = identity;
         this.host = host;
         this.tree = tree;
         this.server = server;
+        this.voteSigner = voteSigner;
+        settledHeight = tree.chain().head().height();
         certificates = tree.certificates();
         Verifier verifier = identity.verifier();
         timer = new DeadlineTimer(host.clock(), this::step);
         probe = new DelayProbe(identity.epoch(), identity.self(), host);
         deadline = new ViewDeadline(identity.epoch(), identity.self(), host, probe);
-        voteSigner = new VoteSigner(identity, disk, certificates, host.random());
+
         checks = new SignatureCheckQueue(host.workers());
         activeViews = new ActiveViews(identity.epoch(), certificates);
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
@@ -129,8 +135,7 @@ public final class Simplex {
         backfill = new BackfillClient(identity, host, timer, deadline);
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
-        broadcaster = new VoteBroadcaster(
-                identity, host.network(), voteSigner, tree, activeViews, message -> receive(identity.self(), message));
+        broadcaster = new VoteBroadcaster(identity, host.network(), voteSigner, tree, activeViews, this::onOwnVote);
         voter = new Voter(
                 identity.self(),
                 timer,
@@ -147,6 +152,7 @@ public final class Simplex {
         readiness = new OrderingReadiness(
                 identity.epoch().ordering(), host.clock(), disk, rollbackCheck, voteSigner, tree, deadline);
         backfillServer = new BackfillServer(host, tree);
+        end = new EpochEnd(host, tree.chain(), server, broadcaster);
     }
 
     public void start() {
@@ -154,6 +160,15 @@ public final class Simplex {
         enterCurrentView();
         certificates.downFrom(Long.MAX_VALUE).limit(ActiveViews.WINDOW_VIEWS).forEach(this::noteVoters);
         step();
+    }
+
+    /** Ends this epoch's replica. The disk's callbacks still come, and must leave the chain and the signer to the next one. */
+    public void stop() {
+        stopped = true;
+    }
+
+    public boolean holdsWholeChain() {
+        return readiness.holdsWholeChain();
     }
 
     public NodeStatus status() {
@@ -184,13 +199,17 @@ public final class Simplex {
         }
     }
 
-    public void onAncestors(NodeId executor, ChainSegment segment) {
-        blockSync.onAncestors(executor, segment);
+    public void onAncestors(Peer source, ChainSegment segment) {
+        blockSync.onAncestors(source, segment);
+    }
+
+    public void onNewcomerStart(Peer newcomer, StartRequest request) {
+        rollbackCheck.onRequest(newcomer, request, List.of());
     }
 
     public void receive(NodeId sender, OrderingMessage message) {
         switch (message) {
-            case Proposal proposal -> onProposal(sender, proposal);
+            case Proposed proposal -> onProposal(sender, proposal);
             case Cast(var vote) -> onCast(sender, vote);
             case Certified(var certificate) -> onCertified(sender, certificate);
             case BlockBody(var block) -> onBlockBody(sender, block);
@@ -214,6 +233,9 @@ public final class Simplex {
     }
 
     public void step() {
+        if (stopped) {
+            return;
+        }
         timer.clear();
         relay.holdIfNeeded();
         tree.commit(this::step);
@@ -224,12 +246,24 @@ public final class Simplex {
             voteSigner.open();
             broadcaster.resendToAll();
         }
+        if (tree.chain().hasEnded()) {
+            end.announce();
+            blockSync.askForWhatIsMissing();
+            backfill.forgetTheRest();
+            return;
+        }
         ViewState viewState = activeViews.current();
         Ancestry tip = tree.tip();
         voter.step(viewState, tip, activeViews.sinceLastNotarized());
         failureDetector.watch(viewState);
         relay.sendToLeaders(viewState, tip);
         askForWhatIsMissing(viewState, tip);
+    }
+
+    private void onOwnVote(OrderingMessage vote) {
+        if (!stopped) {
+            receive(identity.self(), vote);
+        }
     }
 
     private void onEcho(NodeId sender, Echo echo) {
@@ -239,7 +273,7 @@ public final class Simplex {
         }
     }
 
-    private void onProposal(NodeId sender, Proposal proposal) {
+    private void onProposal(NodeId sender, Proposed proposal) {
         if (proposal.vote().signer() != sender.index()) {
             host.monitor().blame(sender, Fault.BAD_PROPOSAL);
             return;
@@ -249,7 +283,7 @@ public final class Simplex {
                 .near(proposal.vote().statement().view())
                 .ifPresent(viewState -> validator.onProposal(sender, viewState, proposal));
         if (sender.equals(identity.self())) {
-            relay.sendToVoters(proposal.block().header());
+            relay.sendToVoters(proposal);
         }
         onCast(sender, proposal.vote());
         step();
@@ -375,7 +409,7 @@ public final class Simplex {
     /** Prunes what the newly final blocks have made needless, and passes them to the parts that wait for them. */
     private void settle() {
         long view = tree.chain().head().view();
-        if (view > settledView) {
+        if (view > settledView && !tree.chain().hasEnded()) {
             settledView = view;
             deadline.onFinalized();
             server.serveParked();

@@ -16,9 +16,12 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.OpeningProposal;
+import granary.protocol.message.OrderingMessage.Proposed;
+import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.protocol.verify.Fault;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -123,13 +126,42 @@ final class Voter {
     }
 
     private void proposeIfDue(ViewState viewState, Ancestry.Known known) {
-        if (!voteSigner.hasCast(Choice.NULLIFY, viewState.view)
-                && tree.chain().knowsLiveBatches()
-                && (needsDescendant(known) || timer.hasCome(schedule.dueFromUs(known)))) {
-            Block block = builder.next(known, viewState.view, needsDescendant(known));
-            tree.pending().hold(block);
-            castIn(viewState, Vote.toNotarize(viewState.view, block.digest()));
+        if (!voteSigner.hasCast(Choice.NULLIFY, viewState.view) && tree.chain().knowsLiveBatches()) {
+            openingToPropose(viewState, known)
+                    .or(() -> ordinaryIfDue(viewState, known))
+                    .ifPresent(block -> {
+                        tree.pending().hold(block);
+                        castIn(viewState, Vote.toNotarize(viewState.view, block.digest()));
+                    });
         }
+    }
+
+    private Optional<Block> ordinaryIfDue(ViewState viewState, Ancestry.Known known) {
+        return needsDescendant(known) || timer.hasCome(schedule.dueFromUs(known))
+                ? Optional.of(builder.next(known, viewState.view, needsDescendant(known)))
+                : Optional.empty();
+    }
+
+    /** An opening block is due as soon as there is one. Where a leader would extend it, it proposes that same block again. */
+    private Optional<Block> openingToPropose(ViewState viewState, Ancestry.Known known) {
+        if (known.endsEpoch()) {
+            Block again = Objects.requireNonNull(
+                    tree.pending().get(known.view(), known.parent().digest()));
+            viewState.ownOpening = vote -> new RepeatedProposal(again, vote, known.view());
+            return Optional.of(again);
+        }
+        Optional<BlockBuilder.ReadyOpening> fresh = mayEndEpochOn(known) ? builder.opening(known) : Optional.empty();
+        fresh.ifPresent(
+                opening -> viewState.ownOpening = vote -> new OpeningProposal(opening.block(), vote, opening.ready()));
+        return fresh.map(BlockBuilder.ReadyOpening::block);
+    }
+
+    /**
+     * A node whose fence is above the opening block's parent is fenced again in the next epoch. Just after a joint recovery
+     * that would be all of them, and the epoch could not begin.
+     */
+    private boolean mayEndEpochOn(Ancestry.Known parent) {
+        return parent.view() >= voteSigner.fence();
     }
 
     /**
@@ -162,13 +194,14 @@ final class Voter {
 
     /** This rule applies even after this node has voted to nullify, so that too short a deadline costs little. */
     private void notarizeIfValid(ViewState viewState) {
-        Proposal proposal = viewState.proposal;
+        Proposed proposal = viewState.proposal;
         if (proposal == null || failureDetector.skips(viewState)) {
             return;
         }
-        switch (tree.under(proposal.block().header())) {
+        switch (tree.under(proposal)) {
             case Ancestry.Known ancestry -> {
-                if (validator.approves(viewState, proposal.block(), ancestry)) {
+                if (validator.approves(viewState, proposal, ancestry)
+                        && (!(proposal instanceof OpeningProposal) || mayEndEpochOn(ancestry))) {
                     castIn(viewState, proposal.vote().statement());
                 }
             }

@@ -6,6 +6,7 @@ import granary.protocol.certificate.CertificateBuilder;
 import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.charter.ReadySignatures;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
@@ -17,6 +18,7 @@ import granary.protocol.verify.KnownForgers;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -33,6 +35,8 @@ public final class BlockBuilder {
     private final CertificateLimit limit;
     private long placedView = -1;
     private long placedMillis;
+
+    public record ReadyOpening(Block block, ReadySignatures ready) {}
 
     public BlockBuilder(Verifier verifier, Host host, AcknowledgementPool pool, BackPressure pressure) {
         this.verifier = verifier;
@@ -132,6 +136,22 @@ public final class BlockBuilder {
                 return Block.after(tip.parent(), view, timeMillis, certificate.build(), budget.closing());
             }
         }
+    }
+
+    /** Builds the block that opens the next epoch, if an amendment is pending and its nodes are ready. */
+    public Optional<ReadyOpening> opening(Ancestry.Known tip) {
+        long timeMillis = timeAfter(tip);
+        return host.membership()
+                .enactable(timeMillis)
+                .map(enactment -> new ReadyOpening(
+                        Block.openingAfter(
+                                tip.parent(),
+                                timeMillis,
+                                enactment.amendment(),
+                                tip.budgetAt(timeMillis, verifier.epoch().capacity())
+                                        .closing()),
+                        enactment.ready()))
+                .filter(opening -> opening.block().bytes() <= ProposalValidator.MAX_OPENING_BYTES);
     }
 
     /** A quorum includes honest holders, who have checked the headers. So only the holders' own signatures are in doubt. */

@@ -63,6 +63,9 @@ public final class ProposalSchedule {
      * some voter lacks its finalization.
      */
     public long dueFromUs(Ancestry.Known tip) {
+        if (isAtBoundary(tip)) {
+            return lastBlockMillis;
+        }
         OptionalLong sinceMillis = lastBlockWasEmpty && tip.batches().isEmpty()
                 ? pool.namedSince(tip.batches())
                 : OptionalLong.of(lastBlockMillis);
@@ -72,6 +75,11 @@ public final class ProposalSchedule {
                         lastBlockMillis + IDLE_MILLIS,
                         TickPhase.PROPOSE.nextAfter(
                                 Math.max(lastBlockMillis, sinceMillis.getAsLong()), tickMillis, clock));
+    }
+
+    /** Nothing is sealed between an opening block and the next, so whatever builds on one is due at once. */
+    private static boolean isAtBoundary(Ancestry tip) {
+        return tip instanceof Ancestry.Known known && known.parent().isOpening();
     }
 
     /** Whether this node knows of no reason to propose before the idle second is over. */
@@ -86,6 +94,9 @@ public final class ProposalSchedule {
      * because they need a descendant.
      */
     public long dueFromPeer(Ancestry tip) {
+        if (isAtBoundary(tip)) {
+            return lastNotarizedMillis;
+        }
         OptionalLong sinceMillis =
                 tip instanceof Ancestry.Known known && known.batches().isEmpty()
                         ? pool.vouchedSince(known.batches())

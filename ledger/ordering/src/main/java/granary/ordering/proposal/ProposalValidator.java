@@ -17,17 +17,23 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.Proposed;
+import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verifier;
 import java.util.HashSet;
 
-/** Validates a proposal's contents: its availability certificate, its batches, its reservations and its time. */
+/** Validates a proposal's contents: its availability certificate or its charter, its batches, its reservations and its time. */
 public final class ProposalValidator {
     /** A block's time may be this far ahead of the voter's clock. If it is further ahead, the vote waits. */
     private static final long MAX_AHEAD_MILLIS = 1000;
+
+    /** The largest opening block. One with 255 members and 255 nodes in each layer takes a third of this. */
+    static final int MAX_OPENING_BYTES = 256 << 10;
 
     private final Verifier verifier;
     private final Host host;
@@ -62,7 +68,7 @@ public final class ProposalValidator {
     }
 
     /** Keeps the leader's first proposal, and starts checking its certificate. */
-    public void onProposal(NodeId sender, ViewState viewState, Proposal proposal) {
+    public void onProposal(NodeId sender, ViewState viewState, Proposed proposal) {
         Block block = proposal.block();
         if (!sender.equals(viewState.leader)) {
             host.monitor().blame(sender, Fault.BAD_PROPOSAL);
@@ -70,16 +76,22 @@ public final class ProposalValidator {
             viewState.proposal = proposal;
             viewState.proposedMillis = timer.nowMillis();
             if (viewState.view > chain.head().view()) {
-                pending.hold(block);
-                checkCertificate(viewState, block);
+                switch (proposal) {
+                    case Proposal _ -> checkCertificate(viewState, block);
+                    case OpeningProposal opening -> checkCharter(viewState, opening);
+                    case RepeatedProposal _ -> viewState.certified = true;
+                }
             }
         }
     }
 
-    private boolean isWellFormed(ViewState viewState, Proposal proposal) {
+    private boolean isWellFormed(ViewState viewState, Proposed proposal) {
         Block block = proposal.block();
         if (!proposal.vote().statement().equals(Vote.toNotarize(viewState.view, block.digest()))
-                || block.header().view() != viewState.view) {
+                || block.header().view()
+                        != (proposal instanceof Proposal
+                                ? viewState.view
+                                : Epoch.openingViewOf(verifier.epoch().number() + 1))) {
             reject(viewState, Fault.BAD_PROPOSAL);
         } else if (isOversized(block)) {
             reject(viewState, Fault.UNCERTIFIED);
@@ -89,7 +101,27 @@ public final class ProposalValidator {
         return !viewState.proposalIsBad;
     }
 
+    /** Rival opening blocks share one place among the pending blocks, so only one that passes is kept there. */
+    private void checkCharter(ViewState viewState, OpeningProposal proposal) {
+        checks.submit(
+                viewState.leader,
+                new SignatureCheckQueue.Check<>(
+                        proposal.vote(),
+                        () -> !viewState.proposalIsBad,
+                        () -> verifier.charters().proposal(proposal.block(), proposal.ready()),
+                        verdict -> {
+                            if (verdict instanceof Rejected<Block>(Fault fault)) {
+                                reject(viewState, fault);
+                            } else {
+                                pending.hold(proposal.block());
+                                viewState.certified = true;
+                            }
+                            changed.run();
+                        }));
+    }
+
     private void checkCertificate(ViewState viewState, Block block) {
+        pending.hold(block);
         viewState.certified = block.certificate().equals(AvailabilityCertificate.EMPTY);
         if (viewState.certified) {
             probe.onBlockChecked(viewState.leader, 0);
@@ -112,8 +144,15 @@ public final class ProposalValidator {
                         }));
     }
 
-    /** Whether this node may vote for the block now. A block that can never be valid is marked in the view's state. */
-    public boolean approves(ViewState viewState, Block block, Ancestry.Known ancestry) {
+    /**
+     * Whether this node may vote for the block now. A block that can never be valid is marked in the view's state. One that is
+     * proposed again is not judged again, since it may be the only block that can still become final.
+     */
+    public boolean approves(ViewState viewState, Proposed proposal, Ancestry.Known ancestry) {
+        if (proposal instanceof RepeatedProposal) {
+            return true;
+        }
+        Block block = proposal.block();
         if (!viewState.certified || !chain.knowsLiveBatches()) {
             return false;
         }
@@ -157,7 +196,8 @@ public final class ProposalValidator {
     /** The size is checked before anything is queued or stored, which bounds a leader's use of memory and disk. */
     public boolean isOversized(Block block) {
         Epoch epoch = verifier.epoch();
-        return block.certificate().bytes() > AvailabilityCertificate.maxBytes(epoch.storage())
+        return (block.header().isOpening() && block.bytes() > MAX_OPENING_BYTES)
+                || block.certificate().bytes() > AvailabilityCertificate.maxBytes(epoch.storage())
                 || block.reservations().memberDeficits().size()
                         > epoch.members().size();
     }

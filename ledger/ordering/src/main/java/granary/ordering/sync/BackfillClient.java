@@ -3,6 +3,7 @@ package granary.ordering.sync;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewDeadline;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.BlockRequest;
@@ -67,7 +68,7 @@ public final class BackfillClient {
         this.host = host;
         this.timer = timer;
         this.deadline = deadline;
-        peers = identity.epoch().ordering().nodesExcept(identity.self());
+        peers = identity.others(Layer.ORDERING);
         faults = identity.epoch().ordering().faults();
     }
 

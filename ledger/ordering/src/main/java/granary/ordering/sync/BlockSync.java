@@ -10,6 +10,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Host;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Fetches final blocks from peers when this node is behind: up to the tip, then the gaps below, newest first.
- * Executors can fill a gap too. */
+ * Executors and leavers can fill a gap too. */
 public final class BlockSync {
     /** A peer that sends segments this large is asked again. A peer that sends smaller ones is not. */
     private static final int LARGE_SEGMENT_BYTES = FinalBlocks.MAX_SEGMENT_BYTES / 2;
@@ -83,6 +84,13 @@ public final class BlockSync {
         }
     }
 
+    /** A newcomer hears no votes, so it keeps asking for the blocks above its head once it lacks no others. */
+    public void poll() {
+        if (chain.missingBlocks() == 0) {
+            backfill.want(new HistoryRequest(chain.head().height() + 1, Long.MAX_VALUE), List.of());
+        }
+    }
+
     private void askFor(FinalizedChain.Gap gap) {
         if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS) {
             var request = new HistoryRequest(gap.fromHeight(), gap.throughHeight());
@@ -111,21 +119,21 @@ public final class BlockSync {
         });
     }
 
-    public void onAncestors(NodeId executor, ChainSegment segment) {
+    public void onAncestors(Peer source, ChainSegment segment) {
         Optional<Hash> wanted = chain.highestGap().map(gap -> gap.above().parent());
-        if (logs.acceptsAnswerFrom(executor)
+        if (logs.acceptsAnswerFrom(source)
                 && wanted.equals(Optional.of(segment.last().digest()))) {
             host.workers().run(() -> verifier.ordering().segmentEndingOn(wanted.orElseThrow(), segment), verdict -> {
                 switch (verdict) {
-                    case Verified<ChainSegment> verified -> fill(executor, verified);
-                    case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(executor, fault);
+                    case Verified<ChainSegment> verified -> fill(source, verified);
+                    case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(source, fault);
                 }
                 changed.run();
             });
         }
     }
 
-    private void fill(NodeId source, Verified<ChainSegment> verified) {
+    private void fill(Peer source, Verified<ChainSegment> verified) {
         if (chain.canFillWith(verified.value())) {
             logs.onFilledBy(source);
             unwrittenSegments++;

@@ -2,18 +2,23 @@ package granary.ordering.sync;
 
 import granary.ordering.chain.FinalizedChain.Gap;
 import granary.ordering.view.DeadlineTimer;
-import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Terms;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
-import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the executors in turn for the blocks of a gap that no orderer fills, as after all have lost their disks. Their answers
- * count only as far as the block above the gap proves them, so no executor can add a block to the chain.
+ * Asks the executors and the orderers that have just left, in turn, for the blocks of a gap that no peer fills, as after all have lost their
+ * disks. Their answers count only as far as the block above the gap proves them, so none of them can add a block to the chain.
  */
 final class LogFetcher {
     /** Orderers have this long to serve a gap's next blocks. */
@@ -24,55 +29,60 @@ final class LogFetcher {
 
     private final Host host;
     private final DeadlineTimer timer;
-    private final Committee executors;
+    private final List<Peer> sources;
 
     /** Each request may be answered once, which bounds what an executor can make this node check. */
-    private final BitSet asked = new BitSet();
+    private final Set<Peer> asked = new HashSet<>();
 
     private @Nullable Gap wanted;
     private long nextMillis;
     private int lastAsked;
-    private boolean servedByExecutor;
+    private boolean servedBySource;
 
     LogFetcher(NodeIdentity identity, Host host, DeadlineTimer timer) {
         this.host = host;
         this.timer = timer;
-        executors = identity.epoch().execution();
+        Epoch epoch = identity.epoch();
+        Terms before = epoch.at(Math.max(Epoch.FIRST_EPOCH, epoch.number() - 1)).terms();
+        sources = Stream.<Peer>concat(
+                        epoch.execution().nodes().stream(),
+                        epoch.terms().leaversSince(before).stream()
+                                .filter(seat -> seat.layer() == Layer.ORDERING)
+                                .map(Guest::leaver))
+                .toList();
         lastAsked = identity.self().index();
     }
 
     void want(Gap gap) {
         if (!gap.equals(wanted)) {
             wanted = gap;
-            nextMillis = timer.nowMillis() + (servedByExecutor ? 0 : PEERS_FIRST_MILLIS);
+            nextMillis = timer.nowMillis() + (servedBySource ? 0 : PEERS_FIRST_MILLIS);
         }
         if (timer.hasCome(nextMillis)) {
-            NodeId executor = nextExecutor();
-            asked.set(executor.index());
-            host.network().send(executor, new AncestorsRequest(gap.fromHeight(), gap.throughHeight()));
+            Peer source = nextSource();
+            asked.add(source);
+            host.network().send(source, new AncestorsRequest(gap.fromHeight(), gap.throughHeight()));
             nextMillis = timer.nowMillis() + RETRY_MILLIS;
             timer.wakeBy(nextMillis);
         }
     }
 
-    boolean acceptsAnswerFrom(NodeId executor) {
-        boolean owed = asked.get(executor.index());
-        asked.clear(executor.index());
-        return owed;
+    boolean acceptsAnswerFrom(Peer source) {
+        return asked.remove(source);
     }
 
-    /** While executors fill the gap, they are asked again without a wait. */
-    void onFilledBy(NodeId source) {
-        servedByExecutor = source.layer() == Layer.EXECUTION;
+    /** While these sources fill the gap, they are asked again without a wait. */
+    void onFilledBy(Peer source) {
+        servedBySource = sources.contains(source);
     }
 
-    private NodeId nextExecutor() {
-        for (int tries = 0; tries < executors.size(); tries++) {
-            lastAsked = (lastAsked + 1) % executors.size();
-            if (host.network().isConnected(executors.node(lastAsked))) {
+    private Peer nextSource() {
+        for (int tries = 0; tries < sources.size(); tries++) {
+            lastAsked = (lastAsked + 1) % sources.size();
+            if (host.network().isConnected(sources.get(lastAsked))) {
                 break;
             }
         }
-        return executors.node(lastAsked);
+        return sources.get(lastAsked);
     }
 }

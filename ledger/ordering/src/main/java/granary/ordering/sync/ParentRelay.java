@@ -16,6 +16,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.BlockBody;
 import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Certified;
+import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.LinkedHashMap;
@@ -74,25 +75,26 @@ public final class ParentRelay {
             return;
         }
         if (current.proposal == null && tip instanceof Ancestry.Known known) {
-            sendToLeader(current.leader, known.parent(), current.expectedMillis);
+            sendToLeader(current.leader, known.view(), known.parent(), current.expectedMillis);
         } else if (current.proposal != null && current.certified && !current.leader.equals(self)) {
             BlockHeader proposed = current.proposal.block().header();
             activeViews
                     .near(current.view + 1)
-                    .ifPresent(next -> sendToLeader(next.leader, proposed, current.expectedMillis + tickMillis));
+                    .ifPresent(next ->
+                            sendToLeader(next.leader, current.view, proposed, current.expectedMillis + tickMillis));
         }
     }
 
     /** Sends the voters what they need to vote for this node's proposal: its parent, and the certificates since that. */
-    public void sendToVoters(BlockHeader proposed) {
+    public void sendToVoters(Proposed proposed) {
         List<VoteCertificate> grounds = tree.certificates()
                 .downFrom(proposed.view() - 1)
-                .takeWhile(certificate -> certificate.view() >= proposed.parentView()
+                .takeWhile(certificate -> certificate.view() >= proposed.baseView()
                         && ActiveViews.isNear(certificate.view(), proposed.view()))
                 .toList();
         for (NodeId peer : peers) {
-            if (mayLack(peer, proposed.parentView(), proposed.parent())) {
-                sendBlock(peer, proposed.parentView(), proposed.parent());
+            if (mayLack(peer, proposed.baseView(), proposed.base())) {
+                sendBlock(peer, proposed.baseView(), proposed.base());
             }
             grounds.stream()
                     .filter(certificate -> !votes.hasLeft(peer, certificate.view()))
@@ -117,13 +119,13 @@ public final class ParentRelay {
     }
 
     /** A stretched deadline leaves that much more time for the leader's vote to come, so slow nodes add little traffic. */
-    private void sendToLeader(NodeId leader, BlockHeader parent, long dueMillis) {
+    private void sendToLeader(NodeId leader, long view, BlockHeader parent, long dueMillis) {
         if (!leader.equals(self)
-                && parent.view() > relayedViews[leader.index()]
-                && mayLack(leader, parent.view(), parent.digest())
+                && view > relayedViews[leader.index()]
+                && mayLack(leader, view, parent.digest())
                 && timer.hasCome(dueMillis + deadline.stretchMillis())) {
-            relayedViews[leader.index()] = parent.view();
-            sendBlock(leader, parent.view(), parent.digest());
+            relayedViews[leader.index()] = view;
+            sendBlock(leader, view, parent.digest());
         }
     }
 

@@ -1,9 +1,12 @@
 package granary.ordering.view;
 
+import granary.protocol.chain.Vote;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.genesis.Signed;
+import granary.protocol.message.OrderingMessage.Proposed;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The in-memory state of one view. None of it bears on safety, so none is on disk. Times are by the steady clock. */
@@ -14,7 +17,10 @@ public final class ViewState {
     public final NodeId leader;
 
     /** The leader's first proposal, which is the only one that may get this node's vote. */
-    public @Nullable Proposal proposal;
+    public @Nullable Proposed proposal;
+
+    /** Makes the proposal from this node's vote, if it leads the view and has chosen an opening block. */
+    public @Nullable Function<Signed<Vote>, Proposed> ownOpening;
 
     public long proposedMillis = NEVER;
 

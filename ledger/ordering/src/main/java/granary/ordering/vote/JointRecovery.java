@@ -61,7 +61,9 @@ public final class JointRecovery {
             long fence = OrderingTable.FENCE.number(disk);
             boolean hasRefilled = fence == 0
                     || (tree.chain().head().view() >= fence && tree.chain().missingBlocks() == 0);
-            boolean knowsOfNoLoss = DiskHeader.isOn(disk, epoch, node) && OrderingTable.LOSS.number(disk) == 0;
+            boolean knowsOfNoLoss = DiskHeader.isOn(disk, epoch, node)
+                    && OrderingTable.LOSS.number(disk) == 0
+                    && !VoteSigner.isFenceInDoubt(epoch, fence, OrderingTable.WATERMARK.number(disk));
             boolean whole = knowsOfNoLoss && StampRange.on(disk).admits(marked) && hasRefilled && !awaitsStart(marked);
             return new Report(node, tree.certificates().highestView(), whole, marked);
         }
@@ -112,6 +114,17 @@ public final class JointRecovery {
         if (!reported.equals(orderers.nodes())) {
             return Optional.of(new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
                     .formatted(orderers.size(), reported)));
+        }
+        long newestEpoch = Epoch.numberOfView(highestCertifiedView(reports));
+        List<NodeId> behind = reports.stream()
+                .filter(report -> Epoch.numberOfView(report.certifiedView()) < newestEpoch)
+                .map(Report::node)
+                .sorted()
+                .toList();
+        if (!behind.isEmpty()) {
+            return Optional.of(new Plan.Refused(
+                    "%s reported from before epoch %d. Run them until they have entered it, and begin again"
+                            .formatted(behind, newestEpoch)));
         }
         long whole = reports.stream().filter(Report::whole).count();
         if (whole >= orderers.quorum()) {

@@ -4,7 +4,9 @@ import granary.ordering.chain.CertificateStore;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Detects, at every start, whether this node's disk has lost any vote that it signed, and fences the node if so. The
+ * Detects, at every start and in every new epoch, whether this node's disk has lost any vote that it signed, and fences the node if so. The
  * vote signer stays closed until the check has passed. {@code testing/spec/fence.pml} is a model of these rules.
  */
 public final class RollbackCheck {
@@ -122,7 +124,7 @@ public final class RollbackCheck {
     }
 
     /** Nodes that are themselves starting answer too, or a cluster that lost power could never start again. */
-    public void onRequest(NodeId peer, StartRequest request, List<Signed<Vote>> itsVotes) {
+    public void onRequest(Peer peer, StartRequest request, List<Signed<Vote>> itsVotes) {
         host.network().send(peer, new StartAnswer(request.nonce(), isIntact(), certificates.highest(), itsVotes));
     }
 
@@ -135,7 +137,9 @@ public final class RollbackCheck {
                 .filter(shown -> certificates.lacks(shown.vote()))
                 .toList();
         List<Signed<Vote>> unknownVotes = answer.yourVotes().stream()
-                .filter(vote -> vote.signer() == identity.self().index() && voteSigner.wouldHaveKept(vote.statement()))
+                .filter(vote -> identity.isSeated()
+                        && vote.signer() == identity.self().index()
+                        && voteSigner.wouldHaveKept(vote.statement()))
                 .toList();
         OrderingVerifier verifier = identity.verifier().ordering();
         checking.set(peer.index());
@@ -187,7 +191,11 @@ public final class RollbackCheck {
         }
     }
 
+    /** A newcomer always starts with an empty disk. */
     private void reportLoss(String cause) {
+        if (!identity.isSeated()) {
+            return;
+        }
         host.monitor().count("disk_losses", 1);
         host.monitor()
                 .warn(
@@ -218,7 +226,7 @@ public final class RollbackCheck {
 
     private void askUntilPassed() {
         if (isWaiting()) {
-            orderers.nodesExcept(identity.self()).forEach(this::ask);
+            identity.others(Layer.ORDERING).forEach(this::ask);
             host.clock().after(RETRY_MILLIS, this::askUntilPassed);
         }
     }

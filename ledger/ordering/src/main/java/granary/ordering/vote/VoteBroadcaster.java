@@ -14,6 +14,7 @@ import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.port.Network;
 import granary.protocol.port.NodeIdentity;
 import java.util.List;
@@ -88,7 +89,7 @@ public final class VoteBroadcaster {
             for (NodeId peer : peers) {
                 network.send(
                         peer,
-                        message instanceof Proposal
+                        message instanceof Proposed
                                         && hasVotedIn.test(
                                                 peer, vote.statement().view())
                                 ? new Cast(vote)
@@ -111,15 +112,22 @@ public final class VoteBroadcaster {
                 .toList();
     }
 
-    /** A leader's vote to notarize travels with its block. */
+    /** A leader's vote to notarize travels with its block. What an opening block needs beside it does not outlast a restart. */
     private OrderingMessage messageFor(Signed<Vote> signed) {
         Vote vote = signed.statement();
-        boolean proposes = vote.choice() == Choice.NOTARIZE
-                && activeViews
+        ViewState led = vote.choice() != Choice.NOTARIZE
+                ? null
+                : activeViews
                         .near(vote.view())
                         .filter(viewState -> viewState.leader.equals(self))
-                        .isPresent();
-        Block block = proposes ? tree.pending().get(vote.view(), vote.block()) : null;
-        return block == null ? new Cast(signed) : new Proposal(block, signed);
+                        .orElse(null);
+        if (led == null) {
+            return new Cast(signed);
+        }
+        if (led.ownOpening != null) {
+            return led.ownOpening.apply(signed);
+        }
+        Block block = tree.pending().get(vote.view(), vote.block());
+        return block == null || block.header().isOpening() ? new Cast(signed) : new Proposal(block, signed);
     }
 }

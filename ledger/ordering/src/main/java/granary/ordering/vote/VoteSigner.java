@@ -13,6 +13,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
+import granary.protocol.verify.CharteredEpoch;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,21 +32,25 @@ public final class VoteSigner {
     /** This is more than the near views can have. Older votes are looked up on disk. */
     private static final int VOTES_IN_MEMORY = 256;
 
-    private final NodeIdentity identity;
     private final Disk disk;
     private final VoteMarker marker;
     private final CertificateStore certificates;
     private final ViewTable<Signed<Vote>> votes;
     private final Set<Vote> syncing = new HashSet<>();
+    private NodeIdentity identity;
     private long fence;
     private long watermark;
     private boolean open;
+    private boolean lost;
+    private boolean vouchedFor;
 
     public VoteSigner(NodeIdentity identity, Disk disk, CertificateStore certificates, RandomGenerator random) {
         this.identity = identity;
         this.disk = disk;
         this.certificates = certificates;
         marker = new VoteMarker(disk, random.nextLong());
+        vouchedFor = marker.vouchesForDisk();
+        lost = !DiskHeader.isOn(disk, identity.epoch(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
         fence = OrderingTable.FENCE.number(disk);
         watermark = OrderingTable.WATERMARK.number(disk);
         votes = new ViewTable<>(
@@ -63,17 +68,46 @@ public final class VoteSigner {
         return OrderingTable.LOSS.putNumber(DiskHeader.of(epoch, node), 1);
     }
 
+    /**
+     * Whether a node that enters the epoch needs a new fence. Peers that had not heard of a handover may have given it the one that it has,
+     * after it had voted in a later epoch and lost those votes. Such a fence lies above the view of the opening block's parent,
+     * as {@code testing/spec/epoch-fence.pml} shows. Only a recovery sets a fence in an epoch that the disk has not entered.
+     */
+    static boolean isFenceInDoubt(Epoch entered, long fence, long watermark) {
+        long openingView = entered.openingView();
+        return watermark < openingView
+                && fence < openingView
+                && fence
+                        > CharteredEpoch.openingOf(entered.at(Epoch.numberOfView(watermark) + 1))
+                                .parentView();
+    }
+
+    /**
+     * Closes the signer until the rollback check has passed in the identity's epoch, and ends all signing in earlier ones. This call
+     * must precede any other write, or a crash could leave an emptied disk that looks whole.
+     */
+    public void enter(NodeIdentity entered) {
+        identity = entered;
+        open = false;
+        Epoch epoch = entered.epoch();
+        if (epoch.number() > Epoch.FIRST_EPOCH && watermark < epoch.openingView()) {
+            lost |= isFenceInDoubt(epoch, fence, watermark);
+            disk.sync(raiseWatermark(epoch.openingView(), lost ? loss(epoch, entered.self()) : new Writes()), () -> {});
+        }
+    }
+
     /** An empty disk counts as a loss too, because creating a node writes its disk header. */
     boolean findsLossOnDisk() {
-        return !DiskHeader.isOn(disk, identity.epoch(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
+        return lost;
     }
 
     boolean markVouchesForDisk() {
-        return marker.vouchesForDisk();
+        return vouchedFor;
     }
 
     void recordLoss() {
         open = false;
+        lost = true;
         disk.sync(loss(identity.epoch(), identity.self()), () -> {});
     }
 
@@ -83,6 +117,8 @@ public final class VoteSigner {
      */
     void raiseFence(long view, Runnable durable) {
         fence = Math.max(fence, view);
+        lost = false;
+        vouchedFor = true;
         marker.sync(OrderingTable.FENCE.putNumber(new Writes(), fence).delete(OrderingTable.LOSS.key()), durable);
     }
 
@@ -100,7 +136,7 @@ public final class VoteSigner {
 
     /** A node never signs in a view that its certificates have not opened. A peer's fence depends on that. */
     public boolean maySignIn(long view) {
-        return open && view > floor() && view <= certificates.currentView();
+        return open && identity.isSeated() && view > floor() && view <= certificates.currentView();
     }
 
     /** Whether the vote is new, and safe to sign. */
@@ -153,12 +189,16 @@ public final class VoteSigner {
      */
     public void pruneThrough(long view) {
         if (open && view > watermark) {
-            watermark = view;
-            Writes writes = OrderingTable.WATERMARK.putNumber(new Writes(), watermark);
-            votes.deleteRecent(vote -> vote.statement().view() <= view, writes);
-            var _ = votes.deleteOlderThrough(view, writes);
-            disk.write(writes, () -> {});
+            disk.write(raiseWatermark(view, new Writes()), () -> {});
         }
+    }
+
+    private Writes raiseWatermark(long view, Writes writes) {
+        watermark = view;
+        OrderingTable.WATERMARK.putNumber(writes, watermark);
+        votes.deleteRecent(vote -> vote.statement().view() <= view, writes);
+        var _ = votes.deleteOlderThrough(view, writes);
+        return writes;
     }
 
     private long floor() {

@@ -59,8 +59,7 @@ class NullifiedRunTest {
         }
         SimDisk disk = world.create(NodeId.ordering(0), OrderingNode::new).disk();
         disk.tamper(writes);
-        var store = new CertificateStore(
-                new CountedDisk(disk.inspect()), world.genesis().ordering());
+        var store = new CertificateStore(new CountedDisk(disk.inspect()), world.genesis());
         reads = 0;
         return store;
     }

@@ -4,6 +4,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.ReadySignatures;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signed;
@@ -11,8 +12,40 @@ import java.util.List;
 
 /** The messages of Simplex BFT consensus, which only orderers exchange. */
 public sealed interface OrderingMessage extends Message {
-    /** The leader's block, with the leader's vote to notarize it. */
-    record Proposal(Block block, Signed<Vote> vote) implements OrderingMessage {}
+    /** A leader's block, with the leader's vote to notarize it. */
+    sealed interface Proposed extends OrderingMessage {
+        Block block();
+
+        Signed<Vote> vote();
+
+        /** The view that votes on the block. An opening block's header has another. */
+        default long view() {
+            return vote().statement().view();
+        }
+
+        /** The view of the notarization on which the proposal builds. Every view since must have been nullified. */
+        default long baseView() {
+            return block().header().parentView();
+        }
+
+        /** The block of that notarization. */
+        default Hash base() {
+            return block().header().parent();
+        }
+    }
+
+    record Proposal(Block block, Signed<Vote> vote) implements Proposed {}
+
+    /** The first proposal of a block that would open the next epoch. */
+    record OpeningProposal(Block block, Signed<Vote> vote, ReadySignatures ready) implements Proposed {}
+
+    /** An opening block that an earlier view notarized. It can have no descendant in this epoch, so it is proposed again. */
+    record RepeatedProposal(Block block, Signed<Vote> vote, long baseView) implements Proposed {
+        @Override
+        public Hash base() {
+            return block.digest();
+        }
+    }
 
     /** The sender's own vote. Another node's vote is never counted, and is passed on only to expose an equivocation. */
     record Cast(Signed<Vote> vote) implements OrderingMessage {}

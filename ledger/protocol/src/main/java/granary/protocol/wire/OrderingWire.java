@@ -9,6 +9,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.ReadySignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.BlockBody;
@@ -20,7 +21,9 @@ import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.message.OrderingMessage.EchoRequest;
 import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.protocol.message.OrderingMessage.StartAnswer;
 import granary.protocol.message.OrderingMessage.StartRequest;
 import granary.protocol.wire.generated.OrderingProto.Ordering;
@@ -35,6 +38,16 @@ final class OrderingWire {
             case Proposal(var block, var vote) ->
                 out.setProposal(
                         Ordering.Proposal.newBuilder().setBlock(pack(block)).setVote(pack(vote)));
+            case OpeningProposal(var block, var vote, var ready) ->
+                out.setOpeningProposal(Ordering.OpeningProposal.newBuilder()
+                        .setBlock(pack(block))
+                        .setVote(pack(vote))
+                        .setReady(pack(ready)));
+            case RepeatedProposal(var block, var vote, long baseView) ->
+                out.setRepeatedProposal(Ordering.RepeatedProposal.newBuilder()
+                        .setBlock(pack(block))
+                        .setVote(pack(vote))
+                        .setBaseView(baseView));
             case Cast(var vote) -> out.setCast(pack(vote));
             case Certified(var certificate) -> out.setCertified(pack(certificate));
             case CertificatesRequest(long afterView, long throughView) ->
@@ -71,6 +84,8 @@ final class OrderingWire {
                 new Proposal(
                         unpack(in.getProposal().getBlock(), Block::read),
                         unpack(in.getProposal().getVote(), Vote::readSigned));
+            case OPENING_PROPOSAL -> decode(in.getOpeningProposal());
+            case REPEATED_PROPOSAL -> decode(in.getRepeatedProposal());
             case CAST -> new Cast(unpack(in.getCast(), Vote::readSigned));
             case CERTIFIED -> new Certified(unpack(in.getCertified(), VoteCertificate::read));
             case CERTIFICATES_REQUEST ->
@@ -90,6 +105,18 @@ final class OrderingWire {
             case START_ANSWER -> decode(in.getStartAnswer());
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();
         };
+    }
+
+    private static OpeningProposal decode(Ordering.OpeningProposal in) {
+        return new OpeningProposal(
+                unpack(in.getBlock(), Block::read),
+                unpack(in.getVote(), Vote::readSigned),
+                unpack(in.getReady(), ReadySignatures::read));
+    }
+
+    private static RepeatedProposal decode(Ordering.RepeatedProposal in) {
+        return new RepeatedProposal(
+                unpack(in.getBlock(), Block::read), unpack(in.getVote(), Vote::readSigned), in.getBaseView());
     }
 
     private static Echo decode(Ordering.Echo in) {

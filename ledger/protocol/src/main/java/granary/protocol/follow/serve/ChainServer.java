@@ -90,7 +90,7 @@ public final class ChainServer {
         park(peer, new Request(Math.max(1, request.fromHeight()), Long.MAX_VALUE, Kind.BLOCKS));
     }
 
-    public void onHistoryRequest(NodeId peer, HistoryRequest request) {
+    public void onHistoryRequest(Peer peer, HistoryRequest request) {
         parkIfWritten(
                 peer, request.fromHeight(), Math.min(request.throughHeight(), chain.writtenHeight()), Kind.HISTORY);
     }

@@ -16,7 +16,9 @@ import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
+import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.SignAlone;
@@ -33,7 +35,7 @@ import java.util.TreeMap;
 /**
  * Proposes on time and votes as it should, but its blocks name no honest lane's batch. It fills them with junk from
  * Byzantine lanes and dates them ahead, so that the next leaders find the spare capacity used up and not yet refilled.
- * It tells peers that follow the chain or backfill from it that it has no block. It passes on no certificate of votes.
+ * It tells peers that follow the chain or backfill from it that it has no block. It passes on no certificate of votes, and proposes no opening block.
  * In each of its turns it asks every holder to sign again, one by one, for the batches that it has last heard of.
  */
 public final class CensoringLeader extends ByzantineBehaviour {
@@ -77,7 +79,7 @@ public final class CensoringLeader extends ByzantineBehaviour {
                         .ifPresent(censored -> context.send(to, censored));
                 context.send(context.genesis().storage().nodes(), new SignAlone(List.copyOf(lastHeardOf)));
             }
-            case Certified _ -> context.told();
+            case Certified _, OpeningProposal _, RepeatedProposal _ -> context.told();
             case Cast(var vote) when forger.hasReplaced(vote.statement()) -> {}
             default -> context.send(to, message);
         }

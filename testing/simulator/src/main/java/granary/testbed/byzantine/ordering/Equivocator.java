@@ -9,6 +9,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
+import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.BoundedCache;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
 /**
  * Tells the two halves of the honest orderers different things. As leader it sends each half its own valid block, with
  * the batches in opposite orders, and all the Byzantine orderers notarize and finalize each block to the half that has
- * it. In an honest leader's view, one half gets its true votes and the other half their opposites. Only one half gets
+ * it. In an honest leader's view, one half gets its true votes and the other half their opposites. An opening block gets a rival with the same charter. Only one half gets
  * its certificates.
  */
 public final class Equivocator extends ByzantineBehaviour {
@@ -51,6 +52,16 @@ public final class Equivocator extends ByzantineBehaviour {
                 blocks.put(block.header().view(), block);
                 split(to, block.header().view(), message, Forgery.proposal(context.identity(), twinOf(block)));
                 backBoth(block);
+            }
+            case OpeningProposal(Block block, var vote, var ready) -> {
+                long view = vote.statement().view();
+                Block rival = Forgery.later(block);
+                split(
+                        to,
+                        view,
+                        message,
+                        new OpeningProposal(
+                                rival, context.identity().signed(Vote.toNotarize(view, rival.digest())), ready));
             }
             case Cast(var vote)
             when vote.signer() == context.identity().self().index() ->

@@ -12,6 +12,7 @@ import granary.protocol.message.OrderingMessage.BlockRequest;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Certified;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.Proposed;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
@@ -59,6 +60,13 @@ public final class SlowLeader extends ByzantineBehaviour {
     public void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
             case Proposal proposal -> propose(to, proposal);
+            case Proposed opening -> {
+                context.told();
+                context.sendAfter(
+                        Math.max(0, dueMillis(opening.view()) - nowMillis()),
+                        context.uses(LieVariant.HIDE) ? bareQuorum(opening.view(), to) : to,
+                        opening);
+            }
             case Cast(var vote) when isKeptBack(vote.statement()) -> context.told();
             case Certified _ -> context.told();
             default -> context.send(to, message);

@@ -9,6 +9,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.ReadySignatures;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.Blocks;
@@ -16,7 +17,9 @@ import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.History;
+import granary.protocol.message.OrderingMessage.OpeningProposal;
 import granary.protocol.message.OrderingMessage.Proposal;
+import granary.protocol.message.OrderingMessage.RepeatedProposal;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts a batch that may not be ordered into each of its blocks, or misstates the reservations, and all the Byzantine
  * orderers vote to notarize and finalize that block. To followers, and to orderers in block sync, it offers such blocks
- * as if they were final, and a tip that does not exist.
+ * as if they were final, and a tip that does not exist. It proposes an opening block without its ready signatures, or as if it had been notarized before.
  */
 public final class UncertifiedLeader extends ByzantineBehaviour {
     private static final long TIP_EXAGGERATION = 1_000_000;
@@ -74,6 +77,15 @@ public final class UncertifiedLeader extends ByzantineBehaviour {
                         block.header().view(), () -> Forgery.proposal(context.identity(), flawed(block, turns++)));
                 context.send(to, flawed);
                 voteToFinalize(flawed.block());
+            }
+            case OpeningProposal(Block block, var vote, var _) -> {
+                context.told();
+                context.send(
+                        to,
+                        turns++ % 2 == 0
+                                ? new OpeningProposal(block, vote, ReadySignatures.NONE)
+                                : new RepeatedProposal(
+                                        block, vote, vote.statement().view() - 1));
             }
             case Cast(var vote) when backed.has(vote.statement().view()) -> {
                 // It has voted in that view already, and the honest node's votes would convict it.

@@ -116,6 +116,17 @@ public final class Forgery {
                 reservations);
     }
 
+    /** An opening block with the same contents, dated a millisecond later. It is valid too if no reservation is refilled meanwhile. */
+    public static Block later(Block opening) {
+        BlockHeader was = opening.header();
+        return new Block(
+                new BlockHeader(
+                        was.view(), was.height(), was.parentView(), was.parent(), was.timeMillis() + 1, was.payload()),
+                opening.certificate(),
+                opening.reservations(),
+                opening.opening());
+    }
+
     public static Proposal proposal(NodeIdentity leader, Block block) {
         return new Proposal(block, leader.signed(Vote.toNotarize(block.header().view(), block.digest())));
     }

@@ -72,8 +72,8 @@ public final class OneChain implements Observer {
 
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-        if (message instanceof OrderingMessage.Proposal(Block block, var _)) {
-            addProposed(block);
+        if (message instanceof OrderingMessage.Proposed proposal) {
+            addProposed(proposal.block());
         }
     }
 
