@@ -79,11 +79,15 @@ public final class TestGenesis {
 
     /** With any number of members, among whom the accounts are dealt out, and with all work charged to the meter. */
     public TestGenesis(NetworkSize size, Timing timing, List<Long> balances, int members, WorkMeter meter) {
+        this(size, timing, balances, Capacity.standard(members, size.storage()), meter);
+    }
+
+    public TestGenesis(NetworkSize size, Timing timing, List<Long> balances, Capacity capacity, WorkMeter meter) {
         this(
                 size,
                 timing,
                 balances,
-                Capacity.standard(members, size.storage()),
+                capacity,
                 meter.metering(new CheapSignatures()),
                 meter::meteredCode);
     }

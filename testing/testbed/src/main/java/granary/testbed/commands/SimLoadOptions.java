@@ -1,5 +1,6 @@
 package granary.testbed.commands;
 
+import granary.protocol.genesis.Capacity;
 import granary.localnet.NetworkPlan;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
@@ -67,6 +68,12 @@ final class SimLoadOptions {
             description = "Transfers that each simulated transaction stands for, 1 to 16 (default: 1).")
     int weight = LoadPlan.USUAL_WEIGHT;
 
+    @Option(
+            names = "--dispersers",
+            paramLabel = "N",
+            description = "Storage nodes that disperse for the members; 0 puts each in its own lane (default: 9).")
+    int dispersers = Capacity.STANDARD_DISPERSERS;
+
     @Option(names = "--faults", paramLabel = "FILE", description = "A faults file, as for bench.")
     @Nullable
     Path faults;
@@ -108,7 +115,8 @@ final class SimLoadOptions {
                     weight,
                     drainSeconds,
                     faults == null ? List.of() : FaultFile.read(faults, NetworkSize.FULL::of),
-                    powerLoss);
+                    powerLoss,
+ dispersers);
         } catch (IllegalArgumentException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }

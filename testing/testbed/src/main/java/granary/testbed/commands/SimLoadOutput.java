@@ -31,6 +31,11 @@ record SimLoadOutput(LoadReport report) {
                 report.timeline().stream()
                         .map(step -> (long) step.savedPerSecond())
                         .toList());
+        json.put(
+                "p99_ms_each_second",
+                report.timeline().stream()
+                        .<@Nullable Long>map(step -> finite(step.latencies().p99Millis()))
+                        .toList());
         json.put("cores", byLayer(LoadReport.LayerUsage::cores));
         json.put("sent_mb_per_second", byLayer(LoadReport.LayerUsage::sentMegabytesPerSecond));
         json.put("counters", report.counters());

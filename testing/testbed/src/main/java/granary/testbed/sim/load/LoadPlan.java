@@ -1,5 +1,6 @@
 package granary.testbed.sim.load;
 
+import granary.protocol.genesis.Capacity;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.bench.fault.PlannedFault;
 import granary.testbed.sim.NetworkSize;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param weight how many real transfers each simulated transaction stands for, in its size and its costs
  * @param drainSeconds how long after the load has ended an answer is still waited for
  * @param powerLoss whether {@code kill} cuts the power, which loses what was not synced and closes no connection
+ * @param dispersers how many storage nodes disperse for the members. With none, every member uses its own lane
  */
 public record LoadPlan(
         long seed,
@@ -25,7 +27,8 @@ public record LoadPlan(
         int weight,
         int drainSeconds,
         List<PlannedFault> faults,
-        boolean powerLoss) {
+        boolean powerLoss,
+        int dispersers) {
     public static final int TRANSFER_BYTES = 500;
     public static final int MAX_WEIGHT = Transaction.MAX_BYTES / TRANSFER_BYTES;
     public static final int USUAL_WEIGHT = 1;
@@ -33,6 +36,9 @@ public record LoadPlan(
 
     public LoadPlan {
         faults = List.copyOf(faults);
+        if (dispersers < 0) {
+            throw new IllegalArgumentException("the number of dispersers cannot be negative");
+        }
         if (rate < 1 || seconds < 1 || drainSeconds < 0 || weight < 1 || weight > MAX_WEIGHT) {
             throw new IllegalArgumentException(
                     "the rate and the duration must be positive, and the weight between 1 and " + MAX_WEIGHT);
@@ -51,27 +57,36 @@ public record LoadPlan(
                 USUAL_WEIGHT,
                 USUAL_DRAIN_SECONDS,
                 List.of(),
-                false);
+                false,
+                Capacity.STANDARD_DISPERSERS);
     }
 
     public LoadPlan withSeed(long other) {
-        return new LoadPlan(other, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss);
+        return new LoadPlan(other, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withSize(NetworkSize other) {
-        return new LoadPlan(seed, other, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss);
+        return new LoadPlan(seed, other, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withWeight(int other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, other, drainSeconds, faults, powerLoss);
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, other, drainSeconds, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withDrainSeconds(int other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, other, faults, powerLoss);
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, other, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withFaults(List<PlannedFault> other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, drainSeconds, other, powerLoss);
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, drainSeconds, other, powerLoss, dispersers);
+    }
+
+    public LoadPlan withDispersers(int other) {
+        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, other);
+    }
+
+    Capacity capacity() {
+        return Capacity.sharedEqually(Capacity.STANDARD_PER_SECOND, LoadRun.MEMBERS, dispersers, size.storage());
     }
 
     int transactionBytes() {

@@ -62,7 +62,7 @@ public final class LoadRun {
         this.plan = plan;
         var meter = new WorkMeter(plan.costs(), plan.weight());
         var keys = new TestGenesis(
-                plan.size(), Timing.STANDARD, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), MEMBERS, meter);
+                plan.size(), Timing.STANDARD, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), plan.capacity(), meter);
         world = new SimWorld(plan.seed(), keys, plan.hardware(), meter);
         world.setConditions(CONDITIONS);
         ExecutionTuning tuning = ExecutionTuning.STANDARD.with(IndexMode.OFF);
