@@ -79,21 +79,21 @@ final class BatchFetcher {
         checker.dispatch();
     }
 
-    void receive(NodeId holder, Forwarded message) {
+    void receive(NodeId holder, Forwarded message, boolean mayCheckAhead) {
         if (prefetch.listensTo(holder)) {
-            message.pieces().forEach(store -> keep(holder, store));
+            message.pieces().forEach(store -> keep(holder, store, mayCheckAhead));
             checker.dispatch();
         }
     }
 
-    private void keep(NodeId holder, Store store) {
+    private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
         if (awaited.containsKey(batch)) {
             fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
         } else if (prefetch.isChecking(batch)) {
             forwarded.keep(holder, batch, store);
-        } else if (prefetch.wants(batch, header) && forwarded.keep(holder, batch, store)) {
+        } else if (prefetch.wants(batch, header) && forwarded.keep(holder, batch, store) && mayCheckAhead) {
             BatchDelivery delivery = prefetch.admit(batch, header);
             if (delivery != null) {
                 checker.add(new Unordered(delivery, store.signedHeader(), holder, forwarded.copyOf(batch)));

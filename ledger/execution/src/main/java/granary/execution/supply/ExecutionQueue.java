@@ -87,11 +87,12 @@ public final class ExecutionQueue {
         startMore();
     }
 
-    /** Forwarded pieces are ignored while ordered batches are waiting for room. */
+    /**
+     * While ordered batches are waiting for room, forwarded pieces are only kept. To fetch them later would add to the
+     * work of an executor that is already behind.
+     */
     public void receive(NodeId holder, StorageMessage.Forwarded forwarded) {
-        if (waiting.isEmpty()) {
-            batches.receive(holder, forwarded);
-        }
+        batches.receive(holder, forwarded, waiting.isEmpty());
     }
 
     public void receive(NodeId holder, StorageMessage.Pieces pieces) {

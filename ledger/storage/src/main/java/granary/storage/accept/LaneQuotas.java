@@ -35,10 +35,13 @@ public final class LaneQuotas {
     static final int MAX_UNORDERED = 2 * StorageMessage.MAX_OFFERED;
 
     /**
-     * The most unordered weight that a lane may have while its pieces are still forwarded to executors, as long as
-     * blocks are prompt. However much genesis reserves, an executor has little room for forwarded pieces.
+     * The most unordered weight that reservations alone let a lane have forwarded to executors, as long as blocks are
+     * prompt. However much genesis reserves, an executor has little room for forwarded pieces.
      */
     private static final int MAX_FORWARDED_WEIGHT = 6 * BatchHeader.MAX_WEIGHT;
+
+    /** A lane may also have as much forwarded as was ordered in about this much of the ledger's busy time. */
+    private static final long RECENT_MILLIS = 2000;
 
     /** A batch that counts against its lane until it is ordered, or the chain has passed that time. */
     private record Unordered(int weight, long untilMillis) {}
@@ -56,8 +59,8 @@ public final class LaneQuotas {
 
         int unorderedWeight;
 
-        /** The lane's weight in the last chain segment that this node followed. */
-        int orderedWeight;
+        /** The lane's ordered weight, of which the older part has decayed. */
+        long recentWeight;
 
         Quota(Epoch epoch, Principal lane, long nowMillis) {
             reservedWeight = reservedPerSecond(epoch, lane) * epoch.timing().receiptDeadlineMillis() / 1000;
@@ -76,6 +79,8 @@ public final class LaneQuotas {
     private final Clock clock;
     private final PieceStore pieceStore;
     private final Map<Principal, Quota> byLane = new LinkedHashMap<>();
+    private long recentWeightOfAll;
+    private long followedMillis;
 
     public LaneQuotas(Epoch epoch, Clock clock, PieceStore pieceStore) {
         this.epoch = epoch;
@@ -121,13 +126,15 @@ public final class LaneQuotas {
 
     /**
      * Whether the lane's plain pieces are forwarded to executors unasked. They are while the lane's unordered weight is
-     * within its reservation, or within twice its last ordered weight, since this node hears of blocks late. Anything
-     * beyond that is a backlog or junk, and would delay the pieces that an executor needs now.
+     * within its reservation and what it has lately had ordered. Anything beyond that is a hoard or junk, and would
+     * delay the pieces that an executor needs now. A member that has just left the shortcut has had nothing ordered in
+     * its lane, so every lane is credited with at least the average member's weight.
      */
     boolean mayForward(Principal lane) {
         Quota quota = of(lane);
-        long usualWeight = Math.max(quota.reservedWeight, 2L * quota.orderedWeight);
-        return quota.unorderedWeight <= Math.min(MAX_FORWARDED_WEIGHT, usualWeight);
+        long earnedWeight =
+                Math.max(quota.recentWeight, recentWeightOfAll / epoch.members().size());
+        return quota.unorderedWeight <= Math.min(MAX_FORWARDED_WEIGHT, quota.reservedWeight) + earnedWeight;
     }
 
     /**
@@ -139,15 +146,17 @@ public final class LaneQuotas {
     }
 
     public void onFollowed(ChainSegment segment) {
-        byLane.values().forEach(quota -> quota.orderedWeight = 0);
+        decayRecentWeights(segment);
         for (Block block : segment.blocks()) {
             for (BatchHeader header : block.batches()) {
                 if (byLane.containsKey(header.disperser())) {
                     of(header.disperser()).release(BatchKey.of(header));
-                    of(header.disperser()).orderedWeight += header.weight();
+                    of(header.disperser()).recentWeight += header.weight();
                 }
             }
         }
+        recentWeightOfAll =
+                byLane.values().stream().mapToLong(quota -> quota.recentWeight).sum();
         long chainMillis = segment.last().timeMillis();
         for (Quota quota : byLane.values()) {
             quota.unordered.entrySet().stream()
@@ -175,6 +184,15 @@ public final class LaneQuotas {
     void suspendFor(BatchHeader voidBatch) {
         if (wouldSuspend(voidBatch)) {
             of(voidBatch.disperser()).voidBatch = voidBatch;
+        }
+    }
+
+    /** A stall counts for little, and empty blocks for nothing, since lanes have most under way just after those. */
+    private void decayRecentWeights(ChainSegment segment) {
+        long elapsedMillis = Math.clamp(segment.last().timeMillis() - followedMillis, 0, RECENT_MILLIS / 4);
+        followedMillis = segment.last().timeMillis();
+        if (!segment.blocks().stream().allMatch(Block::isEmpty)) {
+            byLane.values().forEach(quota -> quota.recentWeight -= quota.recentWeight * elapsedMillis / RECENT_MILLIS);
         }
     }
 
