@@ -110,7 +110,7 @@ public final class ClientMachine implements Machine {
         var watching = new Host(host.clock(), watches, host.workers(), host.monitor(), host.random());
         receiptWatcher = new ReceiptWatcher(watching, epoch, member, new ExecutorSelector(epoch, member, peerHealth));
         var window = new SendWindow(epoch, member, host.clock());
-        outbox = new TransactionOutbox(epoch.timing(), host.clock(), window, sender, receiptWatcher);
+        outbox = new TransactionOutbox(epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
         earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing());
         transactionWatcher = new TransactionWatcher(

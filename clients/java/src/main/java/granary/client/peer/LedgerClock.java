@@ -80,6 +80,14 @@ public final class LedgerClock {
         return slow;
     }
 
+    /**
+     * Returns by how much the highest seal took longer to come than the quickest one did. That is the time that its block
+     * waited to be run, unless the only executor that was asked is slow or lies.
+     */
+    public long lagMillis() {
+        return height < 0 ? 0 : heardMillis - offsetMillis - sealedMillis;
+    }
+
     /** Returns the ledger time of the highest seal. */
     public long sealedMillis() {
         return sealedMillis;

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * </ul>
  */
 public final class Parcel {
-    /** A parcel takes no further transaction once it is larger than this. */
-    private static final int FULL_BYTES = (256 << 10) - Transaction.MAX_BYTES;
+    /** A parcel takes no further transaction once it is larger than this, which is small beside a send window. */
+    private static final int FULL_BYTES = (72 << 10) - Transaction.MAX_BYTES;
 
     /** The parcel's position in the outbox's queue. */
     final long number;
@@ -50,10 +50,19 @@ public final class Parcel {
 
     boolean late;
 
+    long launchedMillis;
+
+    /** The estimate of the ledger's time when the parcel was last overdue. */
+    long lateLedgerMillis;
+
+    /** The time of the latest block that is known to have run some of the parcel. */
+    long lastBlockMillis = LedgerClock.NEVER;
+
     final ReceiptWatcher.Progress watching = new ReceiptWatcher.Progress();
 
     private final List<PendingTransaction> contents = new ArrayList<>();
     private int openCount;
+    private int openWeight;
     private int bytes;
     private long callerDeadlineMillis = Long.MAX_VALUE;
 
@@ -64,10 +73,12 @@ public final class Parcel {
     void add(PendingTransaction pending) {
         contents.add(pending);
         openCount++;
+        openWeight += pending.weight;
         bytes += pending.transaction.bytes().length();
     }
 
-    void answered() {
+    void answered(PendingTransaction pending) {
+        openWeight -= pending.weight;
         openCount--;
     }
 
@@ -102,6 +113,14 @@ public final class Parcel {
 
     int openCount() {
         return openCount;
+    }
+
+    int openWeight() {
+        return openWeight;
+    }
+
+    long callerDeadlineMillis() {
+        return callerDeadlineMillis;
     }
 
     boolean isLaunched() {

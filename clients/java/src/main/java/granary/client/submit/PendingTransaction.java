@@ -15,11 +15,13 @@ public final class PendingTransaction extends OutcomeQuery {
 
     final Transaction transaction;
     final Parcel parcel;
+    final int weight;
     final List<Caller> callers = new ArrayList<>(1);
 
     PendingTransaction(Transaction transaction, Parcel parcel) {
         this.transaction = transaction;
         this.parcel = parcel;
+        weight = SendWindow.weightOf(transaction);
     }
 
     @Override

@@ -36,6 +36,9 @@ public final class ReceiptWatcher {
      */
     private static final int SAMPLES_PER_SECOND = 2;
 
+    /** While the ledger is congested every parcel is late, and a sample counts as this many. */
+    private static final int SAMPLE_COST_IF_CONGESTED = 4;
+
     /** Which executors watch one parcel, and how far the watch has been widened. */
     static final class Progress {
         private final List<NodeId> watchers = new ArrayList<>(1);
@@ -92,18 +95,20 @@ public final class ReceiptWatcher {
         }
     }
 
-    void review(List<Parcel> launched) {
+    void review(List<Parcel> launched, boolean congested) {
         long nowMillis = host.clock().steadyMillis();
+        long patienceMillis = congested ? deadlineMillis : delayMillis;
+        int sampleCost = congested ? SAMPLE_COST_IF_CONGESTED : 1;
         var keys = new ArrayList<TransactionKey>();
         for (Parcel parcel : launched.reversed()) {
             Progress progress = parcel.watching;
             if (parcel.number < newestSavedParcel) {
                 progress.firstSavedMillis = Math.min(progress.firstSavedMillis, nowMillis);
             }
-            widenIfHidden(parcel);
+            widenIfHidden(parcel, patienceMillis);
             if (progress.sampleDue && !progress.widened && samples.waitMillis(nowMillis) == 0) {
                 progress.sampleDue = false;
-                samples.spend(1, nowMillis);
+                samples.spend(sampleCost, nowMillis);
                 keys.add(parcel.firstOpenKey());
             }
         }
@@ -113,12 +118,15 @@ public final class ReceiptWatcher {
         repeats.send();
     }
 
-    /** Asks a quorum if results seem withheld. The first executor may just lag, so it is given one message delay. */
-    private void widenIfHidden(Parcel parcel) {
+    /**
+     * Asks a quorum if results seem withheld. The first executor may just lag, so it is given one message delay, or a
+     * deadline while the ledger is congested and honest executors are that far apart.
+     */
+    private void widenIfHidden(Parcel parcel, long patienceMillis) {
         Progress progress = parcel.watching;
         if (parcel.late
                 && !progress.widened
-                && host.clock().steadyMillis() - delayMillis >= progress.firstSavedMillis) {
+                && host.clock().steadyMillis() - patienceMillis >= progress.firstSavedMillis) {
             progress.widened = true;
             host.monitor().count("client.watches_widened", 1);
             List<NodeId> quorum = sparingReads(executors.quorum());

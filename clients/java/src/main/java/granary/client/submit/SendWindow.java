@@ -1,5 +1,6 @@
 package granary.client.submit;
 
+import granary.client.peer.LedgerClock;
 import granary.protocol.batch.BatchBytes;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
@@ -12,14 +13,22 @@ import granary.protocol.transaction.Transaction;
  * Limits the weight of the transactions in flight, as the client's flow control. The limit is the depth of the member's
  * reservation, so that a member within it is never held back, plus the weight that was saved in the last receipt
  * deadline. Under overload or in an outage the backlog thus waits in the client, where it costs the ledger nothing.
+ *
+ * <p>All reservations together are two seconds deep, which is too long a queue for a ledger that is congested. The window is
+ * then {@linkplain #narrow narrowed}, so that each member with a backlog keeps the same small weight queued.
  */
 public final class SendWindow {
     /** The window is at most one block's weight, since more could not be ordered any sooner. */
     static final int MAX_WEIGHT = Block.MAX_WEIGHT;
 
+    /** How long a window that was narrowed takes to regain the depth of its reservation. */
+    private static final long WIDENING_MILLIS = 8000;
+
     private final Clock clock;
     private final long reserved;
+    private final long narrowest;
     private final long periodMillis;
+    private long narrowedMillis = LedgerClock.NEVER;
     private long weight;
     private long period;
     private long answeredInPeriod;
@@ -29,21 +38,36 @@ public final class SendWindow {
         this.clock = clock;
         reserved = BlockBudget.depthOf(epoch.capacity().reservations().get(member));
         periodMillis = epoch.timing().receiptDeadlineMillis();
+        // The bound in the own lane exceeds the deadline by this, so a member gets its reservation at any wait within
+        // that.
+        long beyondDeadlineMillis =
+                epoch.timing().tickMillis() + 6 * epoch.timing().delayMillis();
+        narrowest = Math.clamp(epoch.capacity().reservations().get(member) * beyondDeadlineMillis / 1000, 1, reserved);
+    }
+
+    long reserved() {
+        return reserved;
+    }
+
+    void narrow() {
+        narrowedMillis = clock.steadyMillis();
     }
 
     boolean isFull() {
         turnPeriod();
-        return weight >= Math.min(MAX_WEIGHT, reserved + Math.max(answeredBefore, answeredInPeriod));
+        long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
+        long depth = narrowest + (reserved - narrowest) * widenedMillis / WIDENING_MILLIS;
+        return weight >= Math.min(MAX_WEIGHT, depth + Math.max(answeredBefore, answeredInPeriod));
     }
 
-    void add(Transaction transaction) {
-        weight += weightOf(transaction);
+    void add(int added) {
+        weight += added;
     }
 
-    void remove(Transaction transaction, boolean saved) {
+    void remove(int removed, boolean saved) {
         turnPeriod();
-        weight -= weightOf(transaction);
-        answeredInPeriod += saved ? weightOf(transaction) : 0;
+        weight -= removed;
+        answeredInPeriod += saved ? removed : 0;
     }
 
     private void turnPeriod() {
@@ -55,7 +79,7 @@ public final class SendWindow {
         }
     }
 
-    private static int weightOf(Transaction transaction) {
+    static int weightOf(Transaction transaction) {
         int byLength = Math.ceilDiv(BatchBytes.lengthOf(transaction.bytes()), BatchHeader.BYTES_PER_UNIT);
         return Math.max(byLength, BatchBytes.workOf(transaction));
     }

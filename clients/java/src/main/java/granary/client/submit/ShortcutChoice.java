@@ -1,45 +1,79 @@
 package granary.client.submit;
 
 import granary.client.peer.LedgerClock;
+import granary.protocol.genesis.Timing;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Decides when parcels go to the member's disperser, by the client's own clock and receipts alone. A late parcel takes
- * the client off the shortcut until nothing has been late for a while. But the own lane can fail too, and then
- * something is always late. So while parcels are late there, the disperser is given a <b>trial</b> at intervals: it gets
- * the new parcels until one of those is late.
+ * Decides when parcels go to the member's disperser, by the client's own clock and receipts alone. The bound on the wait
+ * needs a copy in the own lane of every parcel that is late, whoever is at fault. So while parcels are late, new ones go
+ * straight to the own lane, and are dispersed once and not twice. The client returns as soon as receipts are prompt again,
+ * unless the disperser is to <b>blame</b>: the own lane did what the shortcut had not, while the ledger kept up.
  *
- * <p>A parcel that waits in the own lane is handed to the disperser too once a later one has overtaken it that way. A
- * ledger that is slow or stalled lets nothing overtake, and so is not sent its backlog twice.
+ * <p>The own lane can fail too, and then something is always late. So while parcels are late there, the disperser is given a
+ * <b>trial</b> at intervals: it gets the new parcels until one of those is late. If the own lane is only slow, as under
+ * overload, the disperser must first pass a <b>probe</b> of one parcel, so a trial that fails wastes little.
+ *
+ * <p>A parcel that is stuck in the own lane is handed to the disperser too once a later one has overtaken it that way. A
+ * ledger that is slow or stalled is not sent its backlog twice.
  */
 final class ShortcutChoice {
     /**
-     * How long nothing must have been late before the client returns to its disperser. This is long because each return
-     * to a shortcut that is still broken delays the next parcels by one deadline.
+     * How long the client avoids a disperser that is to blame, and how long nothing must have been late before it returns
+     * to its own executor. This is long because each return to a node that still fails costs one deadline.
      */
     private static final long SHORTCUT_RETRY_MILLIS = 30_000;
 
+    /** For how many receipt deadlines nothing must have been late before the client returns to a blameless disperser. */
+    private static final int LEAST_QUIET_DEADLINES = 2;
+
+    /** That number doubles, up to this, each time that a parcel is late within a trial's interval of the return. */
+    private static final int MOST_QUIET_DEADLINES = 8;
+
     /**
      * How often the disperser is given a trial while parcels are late in the own lane, and how often it may be handed a
-     * parcel that was overtaken. A trial that fails has one deadline's parcels dispersed twice, which is a small share
-     * of this time's.
+     * parcel that was overtaken. An own lane that saves nothing for this long has failed.
      */
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
 
+    private final LedgerClock ledger;
+    private final Timing timing;
     private long lateMillis = LedgerClock.NEVER;
+    private long quietMillis;
+    private long blamedMillis = LedgerClock.NEVER;
+    private long ownLaneLateMillis = LedgerClock.NEVER;
+    private long ownLaneSavedMillis = LedgerClock.NEVER;
     private long nextTrialMillis;
     private boolean onTrial;
+    private boolean probeDue;
+    private long probe = -1;
+    private long newestByShortcut = -1;
 
     /** The newest parcel that the disperser was handed and of which something has been saved. */
     private long newestSavedParcel = -1;
+
+    /** The time of the first block to run a parcel that was launched in the own lane after all those by the shortcut. */
+    private long overtakingBlockMillis = Long.MAX_VALUE;
+
+    ShortcutChoice(Timing timing, LedgerClock ledger) {
+        this.timing = timing;
+        this.ledger = ledger;
+    }
 
     boolean isCalm(long nowMillis) {
         return nowMillis - lateMillis >= SHORTCUT_RETRY_MILLIS;
     }
 
-    boolean isInUse(long nowMillis) {
-        return onTrial || isCalm(nowMillis);
+    /** Decides whether a parcel that is being launched takes the shortcut. */
+    void route(Parcel parcel, long nowMillis) {
+        parcel.byShortcut = probeDue || onTrial || isTrusted(nowMillis);
+        if (parcel.byShortcut) {
+            probe = probeDue ? parcel.number : -1;
+            probeDue = false;
+            newestByShortcut = parcel.number;
+            overtakingBlockMillis = Long.MAX_VALUE;
+        }
     }
 
     /** Notes that a parcel's deadline has come, before it is marked as late. Returns whether a trial begins. */
@@ -48,17 +82,25 @@ final class ShortcutChoice {
         if (nowMillis - lateMillis >= 2 * SHORTCUT_RETRY_MILLIS) {
             nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
         }
+        chooseQuietTime(nowMillis - lateMillis - quietMillis);
         lateMillis = nowMillis;
         if (parcel.byShortcut && !parcel.late) {
             onTrial = false;
             return false;
         }
+        ownLaneLateMillis = nowMillis;
         if (nowMillis < nextTrialMillis) {
             return false;
         }
         nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
-        onTrial = true;
-        return true;
+        probeDue = ownLaneSaves(nowMillis);
+        onTrial |= !probeDue;
+        return !probeDue;
+    }
+
+    /** The shortcut draws on the spare, and so is the first to be late when an overload begins. That is nobody's fault. */
+    void onCongestion() {
+        blamedMillis = LedgerClock.NEVER;
     }
 
     /**
@@ -74,9 +116,20 @@ final class ShortcutChoice {
         return chosen;
     }
 
-    void saved(Parcel parcel) {
+    /** One of the parcel's transactions ran in a block of that time. It still counts as open. */
+    void saved(Parcel parcel, long blockMillis, long nowMillis) {
+        parcel.lastBlockMillis = Math.max(parcel.lastBlockMillis, blockMillis);
         if (parcel.handedMillis != LedgerClock.NEVER) {
             newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
+            if (parcel.byShortcut && parcel.openCount() == 1) {
+                onTrial |= parcel.number == probe && !parcel.late;
+                blamedMillis = wasSavedByItsCopy(parcel) ? nowMillis : blamedMillis;
+            }
+        } else if (parcel.isLaunched()) {
+            ownLaneSavedMillis = nowMillis;
+            if (parcel.number > newestByShortcut) {
+                overtakingBlockMillis = Math.min(overtakingBlockMillis, blockMillis);
+            }
         }
     }
 
@@ -84,6 +137,37 @@ final class ShortcutChoice {
     boolean isOvertaken(Parcel parcel, long nowMillis) {
         return parcel.inOwnLane
                 && parcel.number < newestSavedParcel
-                && nowMillis - parcel.handedMillis >= TRIAL_INTERVAL_MILLIS;
+                && nowMillis - parcel.handedMillis >= TRIAL_INTERVAL_MILLIS
+                && (!ownLaneSaves(nowMillis) || nowMillis - parcel.launchedMillis >= TRIAL_INTERVAL_MILLIS);
+    }
+
+    private boolean isTrusted(long nowMillis) {
+        return nowMillis - lateMillis >= quietMillis && nowMillis - blamedMillis >= SHORTCUT_RETRY_MILLIS;
+    }
+
+    private boolean ownLaneSaves(long nowMillis) {
+        return nowMillis - ownLaneSavedMillis < TRIAL_INTERVAL_MILLIS;
+    }
+
+    private void chooseQuietTime(long sinceReturnMillis) {
+        long deadlineMillis = timing.receiptDeadlineMillis();
+        if (sinceReturnMillis >= TRIAL_INTERVAL_MILLIS) {
+            quietMillis = LEAST_QUIET_DEADLINES * deadlineMillis;
+        } else if (sinceReturnMillis >= 0) {
+            quietMillis = Math.min(2 * quietMillis, MOST_QUIET_DEADLINES * deadlineMillis);
+        }
+    }
+
+    /**
+     * A receipt does not say which copy ran. But a ledger that stalls for so long that even the last parcel by the shortcut
+     * is late makes the own lane late too, and a shorter stall lets nothing overtake.
+     */
+    private boolean wasSavedByItsCopy(Parcel parcel) {
+        boolean ledgerKeptUp =
+                ownLaneLateMillis < parcel.launchedMillis && ledger.lagMillis() <= timing.viewDeadlineMillis();
+        return parcel.late
+                && ledgerKeptUp
+                && parcel.lastBlockMillis >= parcel.lateLedgerMillis
+                && (parcel.number == newestByShortcut || parcel.lastBlockMillis > overtakingBlockMillis);
     }
 }

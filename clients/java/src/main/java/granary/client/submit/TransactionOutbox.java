@@ -26,12 +26,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It has one rule against faults. Parcels take the <b>shortcut</b>, one disperser and one executor, until one of
  * them misses the receipt deadline. That parcel, and every later one, then goes in the member's own lane, which depends
- * on no single node, until the {@link ShortcutChoice} turns to the disperser again. The client never works out who was
- * at fault.
+ * on no single node, until the {@link ShortcutChoice} turns to the disperser again.
+ *
+ * <p>The ledger is <b>congested</b> if blocks wait over a deadline to be run, or if more than a reservation's depth waits here.
+ * Neither happens within the assumptions of the bound on the wait. The client then keeps less under way, and asks fewer executors.
  */
 public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransaction> {
-    /** The least time between parcels that are not full. */
-    static final long LINGER_MILLIS = 20;
+    /**
+     * The least time between parcels that are not full. It is shorter than a signer's linger, so that transactions which
+     * have waited to share a signature do not wait again.
+     */
+    static final long LINGER_MILLIS = 16;
+
+    /** A parcel waits at least this long, for the rest of the transactions that were signed together with its first. */
+    private static final long GATHER_MILLIS = 1;
 
     /** How often deadlines are checked. */
     private static final long REVIEW_MILLIS = 25;
@@ -47,19 +55,29 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
     private final SendWindow window;
-    private final ShortcutChoice shortcut = new ShortcutChoice();
+    private final ShortcutChoice shortcut;
+    private final LedgerClock ledger;
     private final Map<UseOfId, List<PendingTransaction>> byId = new HashMap<>();
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
     private @Nullable Parcel filling;
     private long nextParcel;
     private long nextToLaunch;
+    private long queuedWeight;
+    private long callersDueMillis = Long.MAX_VALUE;
     private long sentMillis = LedgerClock.NEVER;
     private boolean lingering;
     private boolean reviewing;
 
     public TransactionOutbox(
-            Timing timing, Clock clock, SendWindow window, RetryingSender sender, ReceiptWatcher receiptWatcher) {
+            Timing timing,
+            Clock clock,
+            LedgerClock ledger,
+            SendWindow window,
+            RetryingSender sender,
+            ReceiptWatcher receiptWatcher) {
         this.clock = clock;
+        this.ledger = ledger;
+        shortcut = new ShortcutChoice(timing, ledger);
         this.window = window;
         this.sender = sender;
         this.receiptWatcher = receiptWatcher;
@@ -73,9 +91,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         }
         pending.callers.add(caller);
         pending.parcel.dueBy(caller.deadlineMillis());
+        callersDueMillis = Math.min(callersDueMillis, caller.deadlineMillis());
         if (!lingering) {
             lingering = true;
-            clock.after(Math.max(0, sentMillis + LINGER_MILLIS - clock.steadyMillis()), () -> {
+            clock.after(Math.max(GATHER_MILLIS, sentMillis + LINGER_MILLIS - clock.steadyMillis()), () -> {
                 lingering = false;
                 send();
             });
@@ -96,18 +115,18 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     @Override
     public void saved(PendingTransaction pending, Answer.Saved answer, NodeId executor) {
         receiptWatcher.saved(pending.parcel, executor);
-        shortcut.saved(pending.parcel);
-        release(pending, _ -> true, true).forEach(caller -> caller.answer().accept(answer));
+        shortcut.saved(pending.parcel, answer.receipt().block().record().timeMillis(), clock.steadyMillis());
+        releaseAll(pending, true).forEach(caller -> caller.answer().accept(answer));
     }
 
     @Override
     public void answer(PendingTransaction pending, Answer answer) {
-        release(pending, _ -> true, false).forEach(caller -> caller.answer().accept(answer));
+        releaseAll(pending, false).forEach(caller -> caller.answer().accept(answer));
     }
 
     /** Fails the callers that submitted these bytes, and resubmits for those that signed the body differently. */
     public void invalid(PendingTransaction pending, Fault fault) {
-        for (Caller caller : release(pending, _ -> true, false)) {
+        for (Caller caller : releaseAll(pending, false)) {
             if (caller.transaction().equals(pending.transaction)) {
                 caller.answer().accept(new Answer.Invalid(pending.key(), fault));
             } else {
@@ -139,8 +158,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         nextToLaunch = parcel.number + 1;
         sentMillis = clock.steadyMillis();
         parcel.overdueMillis = sentMillis + receiptDeadlineMillis;
-        parcel.open().forEach(pending -> window.add(pending.transaction));
-        parcel.byShortcut = shortcut.isInUse(sentMillis);
+        parcel.launchedMillis = sentMillis;
+        window.add(parcel.openWeight());
+        queuedWeight -= parcel.openWeight();
+        shortcut.route(parcel, sentMillis);
         sender.send(parcel);
         // A trial of the disperser must not fail for a fault of the member's own executor.
         receiptWatcher.begin(parcel, shortcut.isCalm(sentMillis));
@@ -155,6 +176,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         }
         var pending = new PendingTransaction(transaction, parcel);
         parcel.add(pending);
+        queuedWeight += pending.weight;
         byId.merge(
                 new UseOfId(pending.key()),
                 List.of(pending),
@@ -171,6 +193,15 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         return dismissed;
     }
 
+    private List<Caller> releaseAll(PendingTransaction pending, boolean saved) {
+        List<Caller> dismissed = List.copyOf(pending.callers);
+        if (pending.isOpen()) {
+            pending.callers.clear();
+            forget(pending, saved);
+        }
+        return dismissed;
+    }
+
     private void forget(PendingTransaction pending, boolean saved) {
         byId.computeIfPresent(
                 new UseOfId(pending.key()),
@@ -178,9 +209,11 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                         ? null
                         : bodies.stream().filter(PendingTransaction::isOpen).toList());
         Parcel parcel = pending.parcel;
-        parcel.answered();
+        parcel.answered(pending);
         if (parcel.isLaunched()) {
-            window.remove(pending.transaction, saved);
+            window.remove(pending.weight, saved);
+        } else {
+            queuedWeight -= pending.weight;
         }
         if (parcel.openCount() == 0) {
             parcels.remove(parcel.number);
@@ -198,7 +231,8 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     private void review() {
-        List.copyOf(parcels.values()).forEach(this::keepCallersDeadlines);
+        keepCallersDeadlines();
+        boolean congested = isCongested();
         long nowMillis = clock.steadyMillis();
         List<Parcel> launched = launched();
         for (Parcel parcel : launched) {
@@ -210,16 +244,36 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 if (shortcut.isOvertaken(parcel, nowMillis)) {
                     sender.handToDisperser(parcel);
                 }
+                if (congested) {
+                    window.narrow();
+                    shortcut.onCongestion();
+                }
                 parcel.late = true;
+                parcel.lateLedgerMillis = ledger.estimateMillis();
                 sender.onOverdue(parcel);
                 receiptWatcher.onOverdue(parcel);
             }
             sender.sendCopyIfDue(parcel);
         }
-        receiptWatcher.review(launched);
+        receiptWatcher.review(launched, congested);
         send();
         reviewing = false;
         keepReviewing();
+    }
+
+    /** On a slow network everything is late, however little is under way. */
+    private boolean isCongested() {
+        return !ledger.isSlow() && (ledger.lagMillis() > receiptDeadlineMillis || queuedWeight > window.reserved());
+    }
+
+    private void keepCallersDeadlines() {
+        if (clock.steadyMillis() >= callersDueMillis) {
+            List.copyOf(parcels.values()).forEach(this::keepCallersDeadlines);
+            callersDueMillis = parcels.values().stream()
+                    .mapToLong(Parcel::callerDeadlineMillis)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+        }
     }
 
     private void keepCallersDeadlines(Parcel parcel) {

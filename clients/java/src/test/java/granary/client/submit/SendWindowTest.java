@@ -132,7 +132,7 @@ class SendWindowTest implements Clock {
 
     private void save(int member, long atMillis) {
         SendWindow window = windows.get(member);
-        IntStream.range(0, PARCEL).forEach(_ -> window.remove(TRANSFER, true));
+        IntStream.range(0, PARCEL).forEach(_ -> window.remove(SendWindow.weightOf(TRANSFER), true));
         saved[member] += PARCEL;
         longestWaitMillis = Math.max(longestWaitMillis, nowMillis - atMillis);
     }
@@ -143,7 +143,7 @@ class SendWindowTest implements Clock {
         while (waitingThousandths[member] >= PARCEL * 1000 && !window.isFull()) {
             waitingThousandths[member] -= PARCEL * 1000;
             sentMillis.get(member).add(nowMillis);
-            IntStream.range(0, PARCEL).forEach(_ -> window.add(TRANSFER));
+            IntStream.range(0, PARCEL).forEach(_ -> window.add(SendWindow.weightOf(TRANSFER)));
         }
     }
 }

@@ -83,13 +83,7 @@ public final class TestGenesis {
     }
 
     public TestGenesis(NetworkSize size, Timing timing, List<Long> balances, Capacity capacity, WorkMeter meter) {
-        this(
-                size,
-                timing,
-                balances,
-                capacity,
-                meter.metering(new CheapSignatures()),
-                meter::meteredCode);
+        this(size, timing, balances, capacity, meter.metering(new CheapSignatures()), meter::meteredCode);
     }
 
     private TestGenesis(

@@ -1,7 +1,7 @@
 package granary.testbed.commands;
 
-import granary.protocol.genesis.Capacity;
 import granary.localnet.NetworkPlan;
+import granary.protocol.genesis.Capacity;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.link.LinkConditions;
@@ -116,7 +116,7 @@ final class SimLoadOptions {
                     drainSeconds,
                     faults == null ? List.of() : FaultFile.read(faults, NetworkSize.FULL::of),
                     powerLoss,
- dispersers);
+                    dispersers);
         } catch (IllegalArgumentException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }

@@ -62,15 +62,18 @@ public record LoadPlan(
     }
 
     public LoadPlan withSeed(long other) {
-        return new LoadPlan(other, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
+        return new LoadPlan(
+                other, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withSize(NetworkSize other) {
-        return new LoadPlan(seed, other, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
+        return new LoadPlan(
+                seed, other, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withWeight(int other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, other, drainSeconds, faults, powerLoss, dispersers);
+        return new LoadPlan(
+                seed, size, hardware, costs, rate, seconds, other, drainSeconds, faults, powerLoss, dispersers);
     }
 
     public LoadPlan withDrainSeconds(int other) {
@@ -78,7 +81,8 @@ public record LoadPlan(
     }
 
     public LoadPlan withFaults(List<PlannedFault> other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, drainSeconds, other, powerLoss, dispersers);
+        return new LoadPlan(
+                seed, size, hardware, costs, rate, seconds, weight, drainSeconds, other, powerLoss, dispersers);
     }
 
     public LoadPlan withDispersers(int other) {
