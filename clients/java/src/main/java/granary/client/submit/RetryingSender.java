@@ -118,6 +118,8 @@ public final class RetryingSender implements Disperser.Owner {
     /** When an honest executor will have shown its seal, since a quorum is asked about the first parcel that is late. */
     private long freshSealDueMillis = Long.MAX_VALUE;
 
+    private boolean congested;
+
     public RetryingSender(
             Verifier verifier,
             int member,
@@ -138,6 +140,15 @@ public final class RetryingSender implements Disperser.Owner {
         shared = verifier.epoch().disperserOf(member);
         share = new LaneShare(verifier.epoch(), host);
         own = new Disperser(new MemberId(member), memberKey, verifier, host, TICKS_PER_BATCH, this);
+    }
+
+    void setCongested(boolean congested) {
+        this.congested = congested;
+    }
+
+    @Override
+    public boolean isCongested() {
+        return congested;
     }
 
     void send(Parcel parcel) {

@@ -233,6 +233,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private void review() {
         keepCallersDeadlines();
         boolean congested = isCongested();
+        sender.setCongested(congested);
         long nowMillis = clock.steadyMillis();
         List<Parcel> launched = launched();
         for (Parcel parcel : launched) {

@@ -10,6 +10,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.StorageMessage;
@@ -38,6 +39,9 @@ public final class Disperser {
      */
     private static final long BACKDATE_MILLIS = 1000;
 
+    /** While the ledger is congested, a batch's pieces are offered again only after so many receipt deadlines. */
+    private static final int DEADLINES_IF_CONGESTED = 4;
+
     /** What the disperser needs to know from the storage node or client that hosts it. */
     public interface Owner {
         boolean mayCut();
@@ -53,6 +57,11 @@ public final class Disperser {
          */
         default int periodsToNextBatch(int underWay) {
             return 1;
+        }
+
+        /** Whether a batch that is overdue is most likely waiting its turn, and its pieces should be offered less often. */
+        default boolean isCongested() {
+            return false;
         }
 
         /** Whether a batch that is due, and is not full, should still wait for one of those that are under way. */
@@ -156,9 +165,20 @@ public final class Disperser {
                 }
                 intake.dropUnwanted();
                 cutIfDue();
+                keepToTheTick();
                 offerOverdue();
                 keepTicking();
             });
+        }
+    }
+
+    /**
+     * A member's lane that is busy, and had nothing to cut in this period, waits for the next. Under overload its transactions
+     * come in bursts, and the first few of each would otherwise make a batch of their own, in a tick of their own.
+     */
+    private void keepToTheTick() {
+        if (lane instanceof MemberId && dispersals.size() > 1 && intake.isIdle()) {
+            nextCutMillis = Math.max(nextCutMillis, TickPhase.CUT.nextAfter(clock.steadyMillis(), periodMillis, clock));
         }
     }
 
@@ -257,7 +277,8 @@ public final class Disperser {
 
     private void offerOverdue() {
         long nowMillis = clock.steadyMillis();
-        long deadlineMillis = epoch.timing().receiptDeadlineMillis();
+        long deadlineMillis =
+                epoch.timing().receiptDeadlineMillis() * (owner.isCongested() ? DEADLINES_IF_CONGESTED : 1);
         List<Dispersal> overdue = dispersals.values().stream()
                 .filter(dispersal -> nowMillis - dispersal.sentMillis >= deadlineMillis)
                 .toList();
