@@ -23,10 +23,16 @@ import javax.crypto.spec.SecretKeySpec;
 public final class PaymentSecret {
     private static final String HMAC = "HmacSHA256";
 
-    private final SecretKeySpec secret;
+    /** It is never used itself. To copy it costs far less than to look up a provider and set the key. */
+    private final Mac keyed;
 
     private PaymentSecret(byte[] secret) {
-        this.secret = new SecretKeySpec(secret, HMAC);
+        try {
+            keyed = Mac.getInstance(HMAC);
+            keyed.init(new SecretKeySpec(secret, HMAC));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has " + HMAC, e);
+        }
     }
 
     public static PaymentSecret of(Genesis genesis, Signer memberKey) {
@@ -64,12 +70,11 @@ public final class PaymentSecret {
 
     private LayoutReader mac(int domain, String kind, Encodable value) {
         try {
-            Mac mac = Mac.getInstance(HMAC);
-            mac.init(secret);
+            Mac mac = (Mac) keyed.clone();
             return new LayoutReader(mac.doFinal(
                     new LayoutWriter().u8(domain).text(kind).put(value).toArray()));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has " + HMAC, e);
+        } catch (CloneNotSupportedException e) {
+            throw new IllegalStateException("every JDK can copy an " + HMAC, e);
         }
     }
 }

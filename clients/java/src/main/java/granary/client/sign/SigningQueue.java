@@ -9,26 +9,23 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
  * Queues transaction bodies and signs them on a thread pool, several under one signature where the mode allows. It is
- * thread-safe. It uses one thread at a time and gives it up often, so many queues can share a pool fairly.
+ * thread-safe. It uses at most four threads and gives them up often, so many queues can share a pool fairly.
  *
  * <p>Keep the signed transaction, and retry with that: padding is random, so signing again makes another body.
  */
 public final class SigningQueue {
-    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long LINGER_MILLIS = 20;
     private static final int MAX_PATH_HASHES = Integer.numberOfTrailingZeros(Authorisation.MAX_BODIES);
 
     /** @param spareBytes what is left of the padded size for paths and padding */
@@ -41,11 +38,8 @@ public final class SigningQueue {
     private final Genesis genesis;
     private final SigningMode signing;
     private final int paddedBytes;
-    private final Executor executor;
     private final LongAdder signaturesMade = new LongAdder();
-    private final Deque<Request> queued = new ArrayDeque<>();
-    private boolean scheduled;
-    private long takenNanos = System.nanoTime() - LINGER_NANOS;
+    private final LingeringQueue<Request> queue;
 
     /** Unless {@code paddedBytes} is 0, random bytes of memo bring each signed transaction to exactly that size. */
     public SigningQueue(Genesis genesis, SigningMode signing, int paddedBytes, Executor executor) {
@@ -55,7 +49,7 @@ public final class SigningQueue {
         this.genesis = genesis;
         this.signing = signing;
         this.paddedBytes = paddedBytes;
-        this.executor = executor;
+        queue = new LingeringQueue<>(signing == SigningMode.SHARED ? LINGER_MILLIS : 0, executor, this::signSome);
     }
 
     public CompletableFuture<Transaction> sign(TransactionBody body, Signer signer) {
@@ -74,9 +68,7 @@ public final class SigningQueue {
                     new MalformedException("the signed transaction would not fit in " + limit + " bytes"));
         }
         var request = new Request(body, List.copyOf(signers), spareBytes, new CompletableFuture<>());
-        if (enqueue(request)) {
-            schedule();
-        }
+        queue.add(request);
         return request.signed();
     }
 
@@ -84,44 +76,9 @@ public final class SigningQueue {
         return signaturesMade.sum();
     }
 
-    /** Returns true if the caller must now schedule the signing. */
-    private synchronized boolean enqueue(Request request) {
-        queued.add(request);
-        boolean idle = !scheduled;
-        scheduled = true;
-        return idle;
-    }
-
-    /** Signs at once when idle. Under load it lingers, so that a signature covers more. */
-    private void schedule() {
-        long waitNanos = lingerNanos();
-        Executor later =
-                waitNanos > 0 ? CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, executor) : executor;
-        later.execute(this::signSome);
-    }
-
-    private synchronized long lingerNanos() {
-        boolean worthWaiting = signing == SigningMode.SHARED && queued.size() < Authorisation.MAX_BODIES;
-        return worthWaiting ? takenNanos + LINGER_NANOS - System.nanoTime() : 0;
-    }
-
-    private synchronized List<Request> take() {
-        takenNanos = System.nanoTime();
-        var taken = new ArrayList<Request>();
-        while (taken.size() < Authorisation.MAX_BODIES && !queued.isEmpty()) {
-            taken.add(queued.removeFirst());
-        }
-        return taken;
-    }
-
-    private synchronized boolean hasMore() {
-        scheduled = !queued.isEmpty();
-        return scheduled;
-    }
-
-    private void signSome() {
+    private void signSome(List<Request> taken) {
         var groups = new LinkedHashMap<Group, List<Request>>();
-        for (Request request : take()) {
+        for (Request request : taken) {
             groups.computeIfAbsent(groupOf(request), _ -> new ArrayList<>()).add(request);
         }
         groups.forEach((group, requests) -> {
@@ -130,9 +87,6 @@ public final class SigningQueue {
                 signOrFail(requests.subList(first, Math.min(requests.size(), first + size)));
             }
         });
-        if (hasMore()) {
-            schedule();
-        }
     }
 
     private Group groupOf(Request request) {
