@@ -76,7 +76,7 @@ final class LedgerRestorer {
         for (long sequence = deltas.first(); sequence < deltas.next(); sequence++) {
             CheckpointDeltas.decode(blocks.require(deltas.key(sequence))).forEach(leaves::apply);
         }
-        return new Register(leaves, checkpoint.head().state().records());
+        return new Register(leaves, checkpoint.head().state().records(), new KeyedHash(layoutSeed));
     }
 
     private static <T> T unlessMalformed(Supplier<T> step) {

@@ -2,32 +2,34 @@ package granary.execution.ledger;
 
 import granary.execution.ledger.dedup.IdStatus;
 import granary.execution.ledger.dedup.IdWindow;
+import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.history.PackedResults;
 import granary.execution.ledger.history.ResultLocation;
+import granary.execution.ledger.history.ResultTree;
 import granary.execution.ledger.keys.ClaimRules;
+import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.execution.ledger.rules.HoldRules;
 import granary.execution.ledger.rules.TransactionContext;
 import granary.execution.ledger.rules.VerifiedTransaction;
+import granary.execution.ledger.rules.WorkingAccount;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.keys.Claim;
-import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
-import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +43,17 @@ public final class BlockExecution {
     /** How many operations have their accounts fetched from memory together. */
     private static final int GROUP_SIZE = 64;
 
+    /** The trees over what the block has made. They do not depend on the register, so they need not wait for the block to be confirmed. */
+    record Trees(ResultTree results, EntryTree entries, List<KeyLogGrowth> keyLogs) {}
+
     private final BlockHeader header;
     private final WorkingState state;
     private final IdWindow window;
     private final ClaimRules claims;
     private final LayoutWriter results;
     private final Deque<LayoutReader> unread = new ArrayDeque<>();
+    private final long[] prefetched = new long[2 * (GROUP_SIZE + TransactionBody.MAX_OPERATIONS)];
+    private @Nullable Trees trees;
     private int sweepsLeft = MOST_SWEPT;
     private int position;
 
@@ -73,7 +80,9 @@ public final class BlockExecution {
         int left = most - sweep(most);
         while (left > 0 && !unread.isEmpty()) {
             left -= runGroup(Math.min(left, GROUP_SIZE));
-            state.chainEntries();
+        }
+        if (isDone()) {
+            trees();
         }
     }
 
@@ -85,12 +94,13 @@ public final class BlockExecution {
         return header;
     }
 
-    ClaimRules claims() {
-        return claims;
-    }
-
-    PackedResults results() {
-        return new PackedResults(header.height(), Bytes.wrap(results.toArray()));
+    /** The block must be done. */
+    Trees trees() {
+        if (trees == null) {
+            var packed = new PackedResults(header.height(), Bytes.wrap(results.toArray()));
+            trees = new Trees(new ResultTree(packed), state.endEntries(), claims.close());
+        }
+        return trees;
     }
 
     private int sweep(int most) {
@@ -129,15 +139,16 @@ public final class BlockExecution {
     }
 
     private void prefetch(List<VerifiedTransaction> group) {
-        var accounts = LongStream.builder();
+        int count = 0;
         for (VerifiedTransaction transaction : group) {
-            for (Operation operation : transaction.operations()) {
-                if (operation instanceof Transfer transfer) {
-                    accounts.add(transfer.from()).add(transfer.to());
+            for (int i = 0; i < transaction.operations().size(); i++) {
+                if (transaction.operations().get(i) instanceof Transfer transfer) {
+                    prefetched[count++] = transfer.from();
+                    prefetched[count++] = transfer.to();
                 }
             }
         }
-        state.register().prefetch(accounts.build().toArray());
+        state.register().prefetch(prefetched, count);
     }
 
     /** A late, early or repeated copy of a transaction has no effect and no result. */
@@ -157,7 +168,7 @@ public final class BlockExecution {
                 : claims.run(transaction, claim, position, () -> run(transaction, idStatus));
         var result = new Result(key, outcome);
         window.add(result, new ResultLocation(header.height(), position++));
-        results.put(result);
+        result.write(results);
     }
 
     /** The key is checked before the id, so that a stranger learns and changes nothing by naming somebody's id. */
@@ -178,10 +189,10 @@ public final class BlockExecution {
         if (member.isPresent()) {
             return wrongKeyUnless(transaction.isSignedByMember(member.getAsInt(), state.epoch()));
         }
-        Account account = state.account(origin);
+        WorkingAccount account = state.account(origin);
         return account == null
                 ? Outcome.UNKNOWN_ORIGIN
-                : wrongKeyUnless(account.keys().isSatisfiedBy(transaction.signers()));
+                : wrongKeyUnless(account.terms().isSatisfiedBy(transaction.signers()));
     }
 
     private static Outcome wrongKeyUnless(boolean signed) {

@@ -7,9 +7,9 @@ import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.ResultTree;
 import granary.execution.ledger.keys.ClaimRules;
-import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.execution.ledger.keys.KeyWindow;
 import granary.execution.ledger.register.Register;
+import granary.execution.ledger.register.RegisterChange;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.MalformedException;
@@ -48,10 +48,10 @@ public final class Ledger {
     /**
      * Creates the ledger at height 0.
      *
-     * @param layoutSeed decides where ids lie in memory, and nothing else. Keep it from whoever chooses the ids
+     * @param layoutSeed decides where ids and accounts lie in memory, and nothing else. Keep it from whoever chooses the ids
      */
     public static Ledger open(Epoch epoch, OpeningAccounts opening, long layoutSeed) {
-        Register register = Register.open(epoch, opening);
+        Register register = Register.open(epoch, opening, new KeyedHash(layoutSeed));
         var head = new LedgerHead(
                 BlockHeader.first(epoch), summary(register, HistoryFrontier.EMPTY), Hash.ZERO, HistoryFrontier.EMPTY);
         var window = new IdWindow(epoch.timing(), new KeyedHash(layoutSeed), head.timeMillis());
@@ -83,10 +83,10 @@ public final class Ledger {
         if (!run.isDone()) {
             throw new IllegalStateException("block " + header.height() + " has not run to its end");
         }
-        List<KeyLogGrowth> keyLogs = run.claims().close();
-        WorkingState.Closed closed = state.close();
-        EntryTree entries = closed.entries();
-        var tree = new ResultTree(run.results());
+        BlockExecution.Trees trees = run.trees();
+        EntryTree entries = trees.entries();
+        ResultTree tree = trees.results();
+        RegisterChange change = state.close(entries);
         var record = new BlockRecord(
                 header.height(),
                 header.digest(),
@@ -97,7 +97,7 @@ public final class Ledger {
                 entries.root());
         HistoryFrontier.Grown history = head.history().append(record);
         head = new LedgerHead(header, summary(register(), history.frontier()), tree.root(), history.frontier());
-        return new ExecutedBlock(head, record, tree, history.completed(), closed.change(), entries, keyLogs);
+        return new ExecutedBlock(head, record, tree, history.completed(), change, entries, trees.keyLogs());
     }
 
     /** Returns the head as of the last block that was finished. */

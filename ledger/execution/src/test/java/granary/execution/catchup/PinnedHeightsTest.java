@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.execution.archive.Archive;
 import granary.execution.ledger.Fixture;
 import granary.execution.ledger.Market;
+import granary.execution.ledger.dedup.KeyedHash;
+import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.PageCopy;
 import granary.execution.ledger.register.Register;
 import granary.protocol.crypto.Hash;
@@ -50,7 +52,7 @@ class PinnedHeightsTest {
             .mapToObj(keys -> Market.keys(1, LongStream.range(0, keys).toArray()))
             .toList();
     private final Fixture fixture = new Fixture(List.of(1L));
-    private final Register register = Register.open(fixture.genesis, fixture.opening);
+    private final Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
     private final SimWorld world = new SimWorld(1, NetworkSize.SMALL);
     private final AtomicReference<Archive> archive = new AtomicReference<>();
     private final AtomicReference<PinnedHeights> pins = new AtomicReference<>();
@@ -65,6 +67,7 @@ class PinnedHeightsTest {
         node.start();
         world.runFor(100);
         register.update(
+                new AccountTails(0),
                 List.of(),
                 List.of(),
                 LongStream.range(100, 4200).mapToObj(this::account).toList());
@@ -141,6 +144,7 @@ class PinnedHeightsTest {
             boolean exists = register.get(toggled.key()) != null;
             pins.get()
                     .ran(register.update(
+                                    new AccountTails(0),
                                     replaced,
                                     exists ? List.of(toggled.key()) : List.of(),
                                     exists ? List.of() : List.of(toggled))

@@ -3,6 +3,8 @@ package granary.execution.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import granary.execution.ledger.dedup.KeyedHash;
+import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.KeyIndex;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.WorkingState;
@@ -43,13 +45,14 @@ class ChosenKeysTest {
         int lowestAccount = 1000;
         var fixture = new Fixture(
                 IntStream.rangeClosed(0, lowestAccount).mapToObj(_ -> 0L).toList());
-        Register register = Register.open(fixture.genesis, fixture.opening);
+        Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
         var catalogue = new Catalogue(
                 1,
                 IntStream.range(0, Catalogue.MAX_ASSETS)
                         .mapToObj(asset -> new AssetId(1, "%032d".formatted(asset)))
                         .toList());
         register.update(
+                new AccountTails(0),
                 List.of(),
                 IntStream.range(0, lowestAccount)
                         .<RecordKey>mapToObj(RecordKey.OfAccount::new)

@@ -3,6 +3,7 @@ package granary.execution.ledger;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.dedup.KeyedHash;
 import granary.execution.ledger.history.ResultLocation;
+import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.crypto.Hash;
@@ -78,9 +79,10 @@ public final class HeapCost {
 
     private static Register register(IntFunction<RegisterRecord> records) {
         var fixture = new Fixture(List.of(1L));
-        Register register = Register.open(fixture.genesis, fixture.opening);
+        Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
         for (int first = 1; first < RECORDS; first += 10_000) {
             register.update(
+                    new AccountTails(0),
                     List.of(),
                     List.of(),
                     IntStream.range(first, first + 10_000).mapToObj(records).toList());

@@ -2,7 +2,12 @@ package granary.execution.ledger;
 
 import com.sun.management.ThreadMXBean;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.HashWarmUpWorkload;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.Catalogue;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
@@ -45,7 +50,7 @@ public final class LedgerCost {
 
     private LedgerCost() {}
 
-    /** The argument is zipf, uniform, hot, cold, widest or catalogues. */
+    /** The argument is zipf, keyed, uniform, hot, cold, widest or catalogues. */
     public static void main(String[] arguments) {
         if (!Boolean.getBoolean("noLanes")) {
             HashWarmUpWorkload.begin().ifPresent(workload -> {
@@ -59,6 +64,7 @@ public final class LedgerCost {
     private void measure(String load) {
         switch (load) {
             case "zipf" -> measure(750, 4000, () -> transfer(zipf(), zipf()));
+            case "keyed" -> measure(750, 4000, () -> keyed(transfer(zipf(), zipf())));
             case "uniform" -> measure(750, 4000, () -> transfer(random.nextInt(FOUNDED), random.nextInt(FOUNDED)));
             case "hot" -> measure(750, 4000, afterOpening(() -> transfer(FOUNDED, FOUNDED + 1)));
             case "cold" -> measure(150, 4000, afterOpening(() -> transfer(anyOpened(), anyOpened())));
@@ -76,8 +82,11 @@ public final class LedgerCost {
                 .toList()
                 .get(blocks / 4);
         System.out.printf(
-                "%d ns and %d bytes a transaction; the longest slice took %d ms%n",
-                median.nanos / size, median.bytes / size, median.longestPauseNanos / 1_000_000);
+                "%d ns and %d bytes a transaction; the longest slice took %d ms; the root is %s%n",
+                median.nanos / size,
+                median.bytes / size,
+                median.longestPauseNanos / 1_000_000,
+                ledger.head().state().root());
     }
 
     private Cost run(int size, Supplier<Transaction> load) {
@@ -145,6 +154,21 @@ public final class LedgerCost {
                 from,
                 List.of(from < FOUNDED ? from : 0),
                 List.of(new Transfer(from, to, 1)));
+    }
+
+    /** Gives a transfer a payment key and a reference of 16 bytes, as the benchmark does. */
+    private Transaction keyed(Transaction transfer) {
+        int member = fixture.genesis.memberOf(transfer.key().origin());
+        var claim = new Claim(
+                member,
+                KeyLog.REQUESTS,
+                Fixture.keyOf(-1 - member),
+                ledger.head().timeMillis() - 500,
+                List.of(new PaymentKey(random.nextLong(), random.nextLong())),
+                new Fingerprint(1, 2),
+                Bytes.EMPTY);
+        return Transaction.of(
+                transfer.body().withReference("INV-000000000001").withClaim(claim), transfer.authorisations());
     }
 
     private Transaction sign(List<Long> signers, List<Operation> operations) {

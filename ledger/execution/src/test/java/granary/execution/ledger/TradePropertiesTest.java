@@ -2,6 +2,7 @@ package granary.execution.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.execution.ledger.dedup.KeyedHash;
 import granary.execution.ledger.register.LeafStore;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.RecordEdits;
@@ -154,7 +155,9 @@ class TradePropertiesTest {
         return market.ledger()
                 .register()
                 .records()
-                .map(record -> record instanceof Account account ? RecordEdits.withHead(account, Hash.ZERO) : record)
+                .map(record -> record instanceof Account account
+                        ? RecordEdits.withAmounts(account, account.balance(), account.held(), Hash.ZERO)
+                        : record)
                 .toList();
     }
 
@@ -162,6 +165,10 @@ class TradePropertiesTest {
         var leaves = new LeafStore();
         leaves.apply(was.register().copyFrom(0, Integer.MAX_VALUE));
         return new Ledger(
-                fixture.genesis, was.head(), new Register(leaves, was.register().size()), was.window(), was.keys());
+                fixture.genesis,
+                was.head(),
+                new Register(leaves, was.register().size(), new KeyedHash(2)),
+                was.window(),
+                was.keys());
     }
 }

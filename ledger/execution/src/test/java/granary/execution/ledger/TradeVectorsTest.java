@@ -2,7 +2,6 @@ package granary.execution.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.execution.ledger.rules.Posting;
 import granary.execution.ledger.rules.RecordEdits;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
@@ -140,9 +139,8 @@ class TradeVectorsTest {
         var key = new RecordKey.OfAccount(TradeStory.BUYER_CASH);
         ProvenRecords truth = story.prove(key);
         RegisterLeaf leaf = truth.leaves().getFirst();
-        Account richer = RecordEdits.after(
-                (Account) leaf.record(),
-                new Posting(new Posting.Cause(story.trade.key(), 0, 0, Bytes.EMPTY), Entry.Kind.ISSUE, 0, 1, 0));
+        var buyer = (Account) leaf.record();
+        Account richer = RecordEdits.withAmounts(buyer, buyer.balance() + 1, buyer.held(), buyer.entries());
         ProvenRecords before = story.prove(new RecordKey.OfAccount(TradeStory.BUYER_CASH - 1));
         var skipping = new RegisterLeaf(leaf.next(), before.records().getFirst());
         addForgery(

@@ -13,7 +13,7 @@ import java.util.Arrays;
 public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
     static RecordKey read(LayoutReader in) {
         return switch (in.u8()) {
-            case 1 -> new OfAccount(in.i64());
+            case OfAccount.TAG -> new OfAccount(in.i64());
             case 2 -> new OfAsset(AssetId.read(in));
             case 3 -> new OfHold(HoldId.read(in));
             case 4 -> new OfBook(in.u16());
@@ -35,9 +35,12 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
     }
 
     record OfAccount(long number) implements RecordKey {
+        public static final int TAG = 1;
+        public static final int BYTES = 1 + Long.BYTES;
+
         @Override
         public void write(LayoutWriter out) {
-            out.u8(1).i64(number);
+            out.u8(TAG).i64(number);
         }
     }
 

@@ -25,8 +25,11 @@ public enum AccountStatus {
     }
 
     public static AccountStatus read(LayoutReader in) {
-        int code = in.u8();
-        MalformedException.require(code < BY_CODE.size(), "unknown status of an account");
+        return ofCode(in.u8());
+    }
+
+    public static AccountStatus ofCode(int code) {
+        MalformedException.require(code >= 0 && code < BY_CODE.size(), "unknown status of an account");
         return BY_CODE.get(code);
     }
 

@@ -25,9 +25,17 @@ public final class KeyedHash {
         return of(hash.word0(), hash.word1(), hash.word2(), hash.word3());
     }
 
+    public long of(long word) {
+        return mix(weigh(word, 0));
+    }
+
     public long of(long a, long b, long c, long d) {
-        long sum = weigh(a, 0) + weigh(b, 2) + weigh(c, 4) + weigh(d, 6);
-        // The sum alone would send evenly spaced ids to evenly spaced slots.
+        return mix(weigh(a, 0) + weigh(b, 2) + weigh(c, 4) + weigh(d, 6));
+    }
+
+    /** The sum alone would send evenly spaced ids to evenly spaced slots. */
+    private static long mix(long weighed) {
+        long sum = weighed;
         sum = (sum ^ sum >>> 32) * 0x9e3779b97f4a7c15L;
         sum = (sum ^ sum >>> 29) * 0xbf58476d1ce4e5b9L;
         return sum ^ sum >>> 32;

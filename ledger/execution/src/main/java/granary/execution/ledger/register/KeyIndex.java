@@ -51,28 +51,6 @@ public final class KeyIndex {
         return slotBefore(run, itemsUpTo(run, rank, key) - 1);
     }
 
-    /** Finds these accounts' approximate slots by interleaved binary searches, so that their cache misses overlap. */
-    int[] floorsOfAccounts(long[] numbers) {
-        var ranks = new long[numbers.length];
-        var found = new int[numbers.length];
-        Arrays.setAll(ranks, i -> rankOf(new RecordKey.OfAccount(numbers[i])));
-        for (int step = Integer.highestOneBit(count); step > 0; step /= 2) {
-            for (int i = 0; i < ranks.length; i++) {
-                int probe = Math.min(found[i] + step, count - 1);
-                found[i] += (probe - found[i]) & notAbove(firstRanks[probe], ranks[i]);
-            }
-        }
-        var items = new int[numbers.length];
-        for (int step = MAX_RUN / 2; step > 0; step /= 2) {
-            for (int i = 0; i < ranks.length; i++) {
-                int probe = Math.min(items[i] + step, sizes[found[i]] - 1);
-                items[i] += (probe - items[i]) & notAbove(runs[found[i]][2 * probe], ranks[i]);
-            }
-        }
-        Arrays.setAll(found, i -> slotAt(found[i], items[i]));
-        return found;
-    }
-
     /** Visits the slots in rising order of key, from the first key that is above this one. */
     void forEachAbove(RecordKey key, IntConsumer action) {
         long rank = rankOf(key);
@@ -211,11 +189,6 @@ public final class KeyIndex {
         System.arraycopy(firstRanks, from, firstRanks, to, count - from);
         System.arraycopy(sizes, from, sizes, to, count - from);
         count += to - from;
-    }
-
-    /** Returns all ones if the first rank is not above the second, and otherwise zero, without branching. */
-    private static int notAbove(long rank, long other) {
-        return (int) ~((other - rank) >> (Long.SIZE - 1));
     }
 
     /** A rank is the key's kind, and then the number that its layout begins with, capped at the most that fits. */

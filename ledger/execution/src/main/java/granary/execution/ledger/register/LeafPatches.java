@@ -29,7 +29,7 @@ public record LeafPatches(Bytes packed) {
 
     /** Takes the patches in rising order of slot. */
     static final class Builder {
-        private final ByteBuffer items;
+        private ByteBuffer items;
         private byte[] tails = new byte[0];
         private int tailBytes;
 
@@ -45,14 +45,20 @@ public record LeafPatches(Bytes packed) {
             if (tailBytes + length > tails.length) {
                 tails = Arrays.copyOf(tails, 2 * (tailBytes + length));
             }
+            if (!items.hasRemaining()) {
+                items = ByteBuffer.allocate(2 * items.capacity() + ITEM_BYTES).put(items.flip());
+            }
             System.arraycopy(tail, offset, tails, tailBytes, length);
             tailBytes += length;
             items.putInt(slot).putChar((char) kept).putInt(tailBytes);
         }
 
+        /** Leaves the builder empty, to be used again. */
         LeafPatches build() {
             var out = ByteBuffer.allocate(Integer.BYTES + items.position() + tailBytes);
             out.putInt(items.position() / ITEM_BYTES).put(items.flip()).put(tails, 0, tailBytes);
+            items.clear();
+            tailBytes = 0;
             return new LeafPatches(Bytes.wrap(out.array()));
         }
     }

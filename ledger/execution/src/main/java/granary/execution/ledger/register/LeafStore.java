@@ -1,13 +1,12 @@
 package granary.execution.ledger.register;
 
 import granary.protocol.codec.LayoutReader;
-import granary.protocol.crypto.HashDomain;
+import granary.protocol.register.RecordKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the bytes of the register's leaves in memory, by slot. Neighbours share one array, in the very layout that is
@@ -22,7 +21,10 @@ public final class LeafStore {
 
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
-    private final List<byte[]> groups = new ArrayList<>();
+    private static final byte[] EMPTY_GROUP = emptyGroup();
+
+    /** The groups that were never written share {@link #EMPTY_GROUP}. */
+    private byte[][] groups = {};
 
     /**
      * Applies patches to the leaves. A patch that keeps more bytes than its leaf has is skipped, because a later delta
@@ -37,7 +39,7 @@ public final class LeafStore {
     }
 
     int length(int slot) {
-        if (slot / GROUP_SIZE >= groups.size()) {
+        if (slot / GROUP_SIZE >= groups.length) {
             return 0;
         }
         byte[] group = groupOf(slot);
@@ -54,19 +56,27 @@ public final class LeafStore {
         return length == 0 ? new byte[0] : reader(slot).raw(length);
     }
 
-    /** Hashes some leaves into one array. They are first copied together, so as to be hashed many at a time. */
-    void hash(int[] slots, int from, int count, byte[] hashes) {
-        var starts = new int[count + 1];
-        for (int i = 0; i < count; i++) {
-            starts[i + 1] = starts[i] + length(slots[from + i]);
+    /** Returns the account in that slot, or null if the slot has anything else. */
+    @Nullable
+    EncodedAccount account(int slot) {
+        byte[] group = groupOf(slot);
+        int start = start(group, slot % GROUP_SIZE);
+        int end = start(group, slot % GROUP_SIZE + 1);
+        if (start == end) {
+            return null;
         }
-        var together = new byte[starts[count]];
-        for (int i = 0; i < count; i++) {
-            byte[] group = groupOf(slots[from + i]);
-            System.arraycopy(
-                    group, start(group, slots[from + i] % GROUP_SIZE), together, starts[i], starts[i + 1] - starts[i]);
+        int record = group[start] == RecordKey.OfAccount.TAG ? start + RecordKey.OfAccount.BYTES : recordStart(slot);
+        return group[record] == RecordKey.OfAccount.TAG ? new EncodedAccount(group, record, end) : null;
+    }
+
+    /** Copies a leaf into an array that has room for it, and returns where it ends there. */
+    int copyTo(int slot, byte[] target, int offset) {
+        int length = length(slot);
+        if (length > 0) {
+            byte[] group = groupOf(slot);
+            System.arraycopy(group, start(group, slot % GROUP_SIZE), target, offset, length);
         }
-        HashDomain.LEAF.hashEach(together, starts, 0, count, hashes);
+        return offset + length;
     }
 
     /** Prefetches a leaf by reading from each cache line that a usual one lies in. */
@@ -74,7 +84,7 @@ public final class LeafStore {
         byte[] group = groupOf(slot);
         int start = start(group, slot % GROUP_SIZE);
         int end = start(group, slot % GROUP_SIZE + 1);
-        return group[start] + group[(start + end) / 2] + group[end - 1];
+        return start == end ? 0 : group[start] + group[(start + end) / 2] + group[end - 1];
     }
 
     void write(int slot, byte[] leaf) {
@@ -82,9 +92,11 @@ public final class LeafStore {
     }
 
     /** Keeps the first bytes of a leaf, and replaces the rest. */
-    private void write(int slot, int kept, byte[] tail, int offset, int length) {
-        while (slot / GROUP_SIZE >= groups.size()) {
-            groups.add(emptyGroup());
+    void write(int slot, int kept, byte[] tail, int offset, int length) {
+        if (slot / GROUP_SIZE >= groups.length) {
+            int before = groups.length;
+            groups = Arrays.copyOf(groups, 2 * (slot / GROUP_SIZE) + 1);
+            Arrays.fill(groups, before, groups.length, EMPTY_GROUP);
         }
         int growth = kept + length - length(slot);
         byte[] group = growth == 0 ? groupOf(slot) : resize(slot, growth);
@@ -107,12 +119,19 @@ public final class LeafStore {
         for (int later = item + 1; later <= GROUP_SIZE; later++) {
             INTS.set(group, later * Integer.BYTES, start(group, later) + growth);
         }
-        groups.set(slot / GROUP_SIZE, group);
+        groups[slot / GROUP_SIZE] = group;
         return group;
     }
 
+    /** A leaf begins with the next key, whose length depends on its kind. */
+    private int recordStart(int slot) {
+        LayoutReader in = reader(slot);
+        RecordKey.read(in);
+        return in.position();
+    }
+
     private byte[] groupOf(int slot) {
-        return groups.get(slot / GROUP_SIZE);
+        return groups[slot / GROUP_SIZE];
     }
 
     private static int start(byte[] group, int item) {

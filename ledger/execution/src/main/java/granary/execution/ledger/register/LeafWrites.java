@@ -1,50 +1,86 @@
 package granary.execution.ledger.register;
 
-import java.util.ArrayList;
+import granary.protocol.crypto.Hash;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 
-/** Writes one block's changes to the leaves, and remembers what it overwrote. */
+/** Writes a block's changes to the leaves, and remembers what it overwrote. Its buffers serve block after block. */
 final class LeafWrites {
-    /** The changed slots in rising order, with the patches that redo and undo the writes. */
+    /** The changed slots in rising order, with their leaves' hashes, and the patches that redo and undo the writes. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Summary(int[] slots, LeafPatches redo, LeafPatches undo) {}
-
-    private record Write(int slot, byte[] before, byte[] after) {}
+    record Summary(int[] slots, byte[] hashes, LeafPatches redo, LeafPatches undo) {}
 
     private final LeafStore leaves;
-    private final List<Write> writes = new ArrayList<>();
+    private final LeafCopies before = new LeafCopies();
+    private final LeafCopies after = new LeafCopies();
+    private final LeafPatches.Builder redo = new LeafPatches.Builder(0);
+    private final LeafPatches.Builder undo = new LeafPatches.Builder(0);
+
+    /** Each write's slot and then its number, so that sorting keeps the writes to one slot in their order. */
+    private long[] order = {};
 
     LeafWrites(LeafStore leaves) {
         this.leaves = leaves;
     }
 
     void write(int slot, byte[] leaf) {
-        writes.add(new Write(slot, leaves.copy(slot), leaf));
-        leaves.write(slot, leaf);
+        write(slot, 0, leaf, 0, leaf.length);
     }
 
+    /** Overwrites the last bytes of a leaf. */
+    void writeEnd(int slot, byte[] source, int offset, int length) {
+        write(slot, leaves.length(slot) - length, source, offset, length);
+    }
+
+    /** Ends the block. */
     Summary summarise() {
-        // The writes are sorted by slot, and within a slot in the order in which they were made.
-        var order = new long[writes.size()];
-        Arrays.setAll(order, i -> (long) writes.get(i).slot << Integer.SIZE | i);
-        Arrays.sort(order);
-        var slots = IntStream.builder();
-        var redo = new LeafPatches.Builder(order.length);
-        var undo = new LeafPatches.Builder(order.length);
-        for (int i = 0; i < order.length; i++) {
-            Write first = writes.get((int) order[i]);
-            while (i + 1 < order.length && order[i + 1] >>> Integer.SIZE == first.slot) {
-                i++;
+        int count = after.count();
+        Arrays.sort(order, 0, count);
+        byte[] byWrite = after.hashes();
+        var hashes = new byte[byWrite.length];
+        var slots = new int[count];
+        int distinct = 0;
+        for (int first = 0, last = 0; first < count; first = ++last) {
+            while (last + 1 < count && slotOf(last + 1) == slotOf(first)) {
+                last++;
             }
-            byte[] after = writes.get((int) order[i]).after;
-            int differing = Arrays.mismatch(first.before, after);
-            int kept = differing < 0 ? after.length : differing;
-            slots.add(first.slot);
-            redo.add(first.slot, kept, after);
-            undo.add(first.slot, UndoFilter.keptOf(kept), first.before);
+            addPatches(slotOf(first), (int) order[first], (int) order[last]);
+            HashCopier.copyHash(byWrite, (int) order[last] * Hash.BYTES, hashes, distinct * Hash.BYTES);
+            slots[distinct++] = slotOf(first);
         }
-        return new Summary(slots.build().toArray(), redo.build(), undo.build());
+        before.clear();
+        after.clear();
+        return new Summary(Arrays.copyOf(slots, distinct), hashes, redo.build(), undo.build());
+    }
+
+    /** The memory that the copies of the leaves have grown to. The other buffers grow with them. */
+    int bufferBytes() {
+        return before.bytes().length + after.bytes().length;
+    }
+
+    private void write(int slot, int kept, byte[] source, int offset, int length) {
+        int number = after.count();
+        if (number == order.length) {
+            order = Arrays.copyOf(order, 2 * number + 1);
+        }
+        order[number] = (long) slot << Integer.SIZE | number;
+        before.add(leaves, slot);
+        leaves.write(slot, kept, source, offset, length);
+        after.add(leaves, slot);
+    }
+
+    private int slotOf(int place) {
+        return (int) (order[place] >>> Integer.SIZE);
+    }
+
+    private void addPatches(int slot, int firstWrite, int lastWrite) {
+        int oldStart = before.start(firstWrite);
+        int oldEnd = before.end(firstWrite);
+        int start = after.start(lastWrite);
+        int end = after.end(lastWrite);
+        int differing = Arrays.mismatch(before.bytes(), oldStart, oldEnd, after.bytes(), start, end);
+        int kept = differing < 0 ? end - start : differing;
+        redo.add(slot, kept, after.bytes(), start + kept, end - start - kept);
+        int keptByUndo = UndoFilter.keptOf(kept);
+        undo.add(slot, keptByUndo, before.bytes(), oldStart + keptByUndo, oldEnd - oldStart - keptByUndo);
     }
 }

@@ -1,5 +1,6 @@
 package granary.execution.ledger.register;
 
+import granary.execution.ledger.dedup.KeyedHash;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,10 +30,16 @@ import org.jspecify.annotations.Nullable;
  * block ends, so it can be proven, copied and stored while one runs. It is not thread-safe.
  */
 public final class Register {
+    /** What {@link #slotOfAccount} returns for an account that does not exist. */
+    public static final int NO_SLOT = AccountSlots.ABSENT;
+
     /** Leaves are hashed this many at a time when a register is loaded. */
     private static final int LOADED_AT_ONCE = 1 << 16;
 
     private static final int FETCHED_AT_ONCE = 64;
+
+    /** Buffers that an unusual block has made larger than this are not kept for the next. */
+    private static final int MOST_KEPT_BYTES = 8 << 20;
 
     /** The new content of a leaf whose key stays the same. */
     public record Replacement(int slot, RegisterLeaf leaf) {}
@@ -39,24 +47,38 @@ public final class Register {
     private final LeafStore leaves;
     private final KeyIndex index = new KeyIndex(this::keyAt);
     private final RegisterTree tree = new RegisterTree();
+    private final AccountSlots accountSlots;
+    private final KeyedHash keyedHash;
+
+    private LeafWrites writes;
     private int size;
 
     /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
 
-    /** Builds a register from the first {@code size} leaves. The caller checks the root. */
-    public Register(LeafStore leaves, int size) {
+    /**
+     * Builds a register from the first {@code size} leaves. The caller checks the root.
+     *
+     * @param keyedHash decides where accounts are looked up in memory, and nothing else
+     */
+    public Register(LeafStore leaves, int size, KeyedHash keyedHash) {
         MalformedException.require(size > 0 && leaves.length(size - 1) > 0, "the register is cut short");
         this.leaves = leaves;
         this.size = size;
+        this.keyedHash = keyedHash;
+        accountSlots = new AccountSlots(leaves, keyedHash);
+        writes = new LeafWrites(leaves);
+        var copies = new LeafCopies();
         for (int first = 0; first < size; first += LOADED_AT_ONCE) {
             int end = Math.min(size, first + LOADED_AT_ONCE);
             int[] slots = IntStream.range(first, end).toArray();
             for (int slot : slots) {
-                index.add(keyAt(slot), slot);
+                addToIndexes(keyAt(slot), slot);
+                copies.add(leaves, slot);
             }
-            tree.update(end, slots, leaves);
+            tree.update(end, slots, copies.hashes());
+            copies.clear();
         }
     }
 
@@ -87,13 +109,13 @@ public final class Register {
         return loader.leaves;
     }
 
-    public static Register open(Epoch epoch, OpeningAccounts opening) {
+    public static Register open(Epoch epoch, OpeningAccounts opening, KeyedHash keyedHash) {
         LeafStore leaves = openingLeaves(epoch, opening);
         int size = 0;
         while (leaves.length(size) > 0) {
             size++;
         }
-        return new Register(leaves, size);
+        return new Register(leaves, size, keyedHash);
     }
 
     /** How many records it has. */
@@ -108,6 +130,19 @@ public final class Register {
     public @Nullable RegisterRecord get(RecordKey key) {
         RegisterRecord found = leaf(slotCovering(key)).record();
         return found.key().equals(key) ? found : null;
+    }
+
+    public KeyedHash keyedHash() {
+        return keyedHash;
+    }
+
+    public int slotOfAccount(long number) {
+        return accountSlots.find(number);
+    }
+
+    /** The slot must hold an account. */
+    public EncodedAccount accountAt(int slot) {
+        return Objects.requireNonNull(leaves.account(slot));
     }
 
     /** Streams the records in the order of their slots. */
@@ -184,37 +219,57 @@ public final class Register {
         return heads;
     }
 
-    /** Brings these accounts into the processor's cache together, where the rules would wait for each in turn. */
-    public void prefetch(long[] accounts) {
-        for (int slot : index.floorsOfAccounts(accounts)) {
-            prefetched += leaves.touch(slot);
+    /**
+     * Brings the first so many of these accounts into the processor's cache together, where the rules would wait for each in
+     * turn. Each step needs what the one before has fetched. The array is overwritten.
+     */
+    public void prefetch(long[] accounts, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += accountSlots.touch(accounts[i]);
         }
+        for (int i = 0; i < count; i++) {
+            accounts[i] = Math.max(0, accountSlots.guess(accounts[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            sum += leaves.length((int) accounts[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += leaves.touch((int) accounts[i]);
+        }
+        prefetched += sum;
     }
 
     /**
      * Ends a block. The removals come first and then the additions, each in the order of their keys. The last leaf takes
      * the slot of one that is removed, and a new one comes last.
      */
-    public RegisterChange update(List<Replacement> replaced, List<RecordKey> removed, List<RegisterRecord> added) {
+    public RegisterChange update(
+            AccountTails tails, List<Replacement> replaced, List<RecordKey> removed, List<RegisterRecord> added) {
         int before = size;
-        if (replaced.isEmpty() && removed.isEmpty() && added.isEmpty()) {
+        if (tails.count() == 0 && replaced.isEmpty() && removed.isEmpty() && added.isEmpty()) {
             return new RegisterChange(
                     LeafPatches.NONE, new BlockUndo(before, LeafPatches.NONE, Bytes.EMPTY), ReplacedNodes.NONE);
         }
         Bytes pageRoots = Bytes.wrap(tree.copyOfLevel(LeafRange.MAX_LEVEL));
-        var writes = new LeafWrites(leaves);
-        replace(replaced, writes);
-        removed.stream().sorted().forEach(key -> remove(key, writes));
-        added.stream().sorted(Comparator.comparing(RegisterRecord::key)).forEach(record -> add(record, writes));
+        writeTails(tails);
+        replaced.forEach(replacement -> writes.write(replacement.slot, replacement.leaf.encode()));
+        removed.stream().sorted().forEach(this::remove);
+        added.stream().sorted(Comparator.comparing(RegisterRecord::key)).forEach(this::add);
         if (size < before) {
             // The nodes over the last leaf have lost neighbours.
             writes.write(size - 1, leaves.copy(size - 1));
         }
         LeafWrites.Summary summary = writes.summarise();
-        int[] changed =
-                IntStream.of(summary.slots()).filter(slot -> slot < size).toArray();
+        if (writes.bufferBytes() > MOST_KEPT_BYTES) {
+            writes = new LeafWrites(leaves);
+        }
+        int beyond = Arrays.binarySearch(summary.slots(), size);
+        int[] changed = Arrays.copyOf(summary.slots(), beyond < 0 ? -1 - beyond : beyond);
         return new RegisterChange(
-                summary.redo(), new BlockUndo(before, summary.undo(), pageRoots), tree.update(size, changed, leaves));
+                summary.redo(),
+                new BlockUndo(before, summary.undo(), pageRoots),
+                tree.update(size, changed, summary.hashes()));
     }
 
     static List<RegisterLeaf> decode(byte[][] leaves, int count) {
@@ -225,34 +280,46 @@ public final class Register {
     }
 
     /** A block's leaves do not all fit in the processor's cache, so they are prefetched again, some at a time. */
-    private void replace(List<Replacement> replaced, LeafWrites writes) {
-        for (int first = 0; first < replaced.size(); first += FETCHED_AT_ONCE) {
-            List<Replacement> some = replaced.subList(first, Math.min(replaced.size(), first + FETCHED_AT_ONCE));
-            for (Replacement replacement : some) {
-                prefetched += leaves.touch(replacement.slot);
+    private void writeTails(AccountTails tails) {
+        tails.sortBySlot();
+        for (int first = 0; first < tails.count(); first += FETCHED_AT_ONCE) {
+            int end = Math.min(tails.count(), first + FETCHED_AT_ONCE);
+            for (int i = first; i < end; i++) {
+                prefetched += leaves.touch(tails.slot(i));
             }
-            for (Replacement replacement : some) {
-                writes.write(replacement.slot, replacement.leaf.encode());
+            for (int i = first; i < end; i++) {
+                tails.write(i, writes);
             }
         }
     }
 
-    private void add(RegisterRecord record, LeafWrites writes) {
+    private void addToIndexes(RecordKey key, int slot) {
+        index.add(key, slot);
+        if (key instanceof RecordKey.OfAccount(long number)) {
+            accountSlots.add(number, slot);
+        }
+    }
+
+    private void add(RegisterRecord record) {
         int previous = index.floor(record.key());
         RegisterLeaf neighbour = leaf(previous);
         writes.write(previous, new RegisterLeaf(record.key(), neighbour.record()).encode());
         writes.write(size, new RegisterLeaf(neighbour.next(), record).encode());
-        index.add(record.key(), size++);
+        addToIndexes(record.key(), size++);
     }
 
-    private void remove(RecordKey key, LeafWrites writes) {
+    private void remove(RecordKey key) {
         int slot = index.floor(key);
         int previous = index.previous(key);
         writes.write(
                 previous, new RegisterLeaf(leaf(slot).next(), leaf(previous).record()).encode());
         index.remove(key);
         if (slot != --size) {
-            index.move(keyAt(size), slot);
+            RecordKey last = keyAt(size);
+            index.move(last, slot);
+            if (last instanceof RecordKey.OfAccount(long number)) {
+                accountSlots.move(number, size, slot);
+            }
             writes.write(slot, leaves.copy(size));
         }
         writes.write(size, new byte[0]);

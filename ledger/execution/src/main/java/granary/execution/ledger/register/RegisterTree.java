@@ -15,49 +15,59 @@ import java.util.List;
 final class RegisterTree {
     /**
      * Changed nodes are gathered this many at a time, and then hashed. They are scattered over far more memory than the
-     * caches hold, and a loop that only copies lets the processor wait for many of them at once.
+     * caches hold, and a loop that only reads lets the processor wait for many of them at once.
      */
     private static final int CHUNK = 128;
 
-    /** A level is kept in segments of this many nodes, so that growing copies nothing. */
-    private static final int SEGMENT = 512;
+    /**
+     * A level is kept in segments of this many nodes, so that growing copies little. Each use of an array reads its length,
+     * so smaller segments would double the cache misses.
+     */
+    private static final int SEGMENT = 1 << 14;
 
     private static final int PAIR_BYTES = 2 * Hash.BYTES;
 
-    private final List<List<byte[]>> levels = new ArrayList<>();
+    private final List<byte[][]> levels = new ArrayList<>();
+    private final byte[] pairs = new byte[CHUNK * PAIR_BYTES];
     private int leaves;
+
+    /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
 
     Hash root() {
         return node(heightOf(leaves), 0);
     }
 
     /**
-     * Hashes the changed leaves, and each node above them once.
+     * Stores the hashes of the changed leaves, and hashes each node above them once.
      *
      * @param changed the changed slots, in rising order. If the count changes, they include all new leaves, and the
      *     last
+     * @param hashes those of the changed leaves, back to back. Each level's new hashes overwrite them in turn
      */
-    ReplacedNodes update(int count, int[] changed, LeafStore store) {
+    ReplacedNodes update(int count, int[] changed, byte[] hashes) {
         grow(count);
         var earlier = new ArrayList<ReplacedNodes.Level>();
-        var pairs = new byte[CHUNK * PAIR_BYTES];
-        var hashes = new byte[CHUNK * Hash.BYTES];
         int[] nodes = changed;
-        for (int level = 0; level <= heightOf(count); level++, nodes = parentsOf(nodes)) {
+        for (int level = 0; level <= heightOf(count); level++) {
+            byte[][] segments = levels.get(level);
+            int[] parents = parentsOf(nodes);
             var before = new byte[nodes.length * Hash.BYTES];
-            for (int from = 0; from < nodes.length; from += CHUNK) {
-                int some = Math.min(CHUNK, nodes.length - from);
-                gather(level, nodes, from, some, before);
-                if (level == 0) {
-                    store.hash(nodes, from, some, hashes);
-                } else {
-                    gatherChildren(level, nodes, from, some, pairs);
-                    HashDomain.INNER_NODE.hashEach(some, pairs, 0, PAIR_BYTES, hashes, 0);
-                }
-                scatter(level, nodes, from, some, hashes);
+            for (int from = 0, stored = 0; from < parents.length; from += CHUNK) {
+                int some = Math.min(CHUNK, parents.length - from);
+                prefetch(segments, parents, from, some);
+                stored = store(segments, nodes, stored, 2 * parents[from + some - 1] + 1, hashes, before);
+                gatherChildren(segments, parents, from, some);
+                HashDomain.INNER_NODE.hashEach(some, pairs, 0, PAIR_BYTES, hashes, from * Hash.BYTES);
             }
-            raiseLoneNode(level);
+            int last = nodes[nodes.length - 1];
+            if (last % 2 == 0 && last == width(count, level) - 1) {
+                // A lone node moves up unchanged. This overwrites what was hashed from it and whatever lay beside it.
+                node(level, last).copyTo(hashes, (parents.length - 1) * Hash.BYTES);
+            }
             earlier.add(new ReplacedNodes.Level(nodes, before));
+            nodes = parents;
         }
         return new ReplacedNodes(earlier);
     }
@@ -79,9 +89,9 @@ final class RegisterTree {
     /** Copies one level's hashes. Above the root, the root moves up unchanged like any lone node. */
     byte[] copyOfLevel(int level) {
         var copy = new byte[width(leaves, level) * Hash.BYTES];
-        List<byte[]> segments = levels.get(Math.min(level, heightOf(leaves)));
+        byte[][] segments = levels.get(Math.min(level, heightOf(leaves)));
         for (int done = 0; done < copy.length; done += SEGMENT * Hash.BYTES) {
-            byte[] segment = segments.get(done / (SEGMENT * Hash.BYTES));
+            byte[] segment = segments[done / (SEGMENT * Hash.BYTES)];
             System.arraycopy(segment, 0, copy, done, Math.min(segment.length, copy.length - done));
         }
         return copy;
@@ -92,13 +102,24 @@ final class RegisterTree {
         leaves = count;
         for (int level = 0; level <= heightOf(count); level++) {
             if (level == levels.size()) {
-                levels.add(new ArrayList<>());
+                levels.add(new byte[][] {new byte[PAIR_BYTES]});
             }
-            List<byte[]> segments = levels.get(level);
-            while (segments.size() * SEGMENT < width(count, level)) {
-                segments.add(new byte[SEGMENT * Hash.BYTES]);
-            }
+            levels.set(level, withRoomFor(width(count, level), levels.get(level)));
         }
+    }
+
+    /** The first segment doubles until it has its full size, so that a small tree stays small. */
+    private static byte[][] withRoomFor(int nodes, byte[][] segments) {
+        while (segments[0].length < Math.min(nodes, SEGMENT) * Hash.BYTES) {
+            segments[0] = Arrays.copyOf(segments[0], 2 * segments[0].length);
+        }
+        int needed = Math.ceilDiv(nodes, SEGMENT);
+        if (needed <= segments.length) {
+            return segments;
+        }
+        var more = new byte[needed][];
+        Arrays.setAll(more, i -> i < segments.length ? segments[i] : new byte[SEGMENT * Hash.BYTES]);
+        return more;
     }
 
     private Hash nodeBefore(List<ReplacedNodes> updates, int level, int index) {
@@ -115,41 +136,36 @@ final class RegisterTree {
         return Hash.at(segmentOf(levels.get(level), index), offsetOf(index));
     }
 
-    /** This overwrites what was hashed from a lone node and whatever lay beside it. */
-    private void raiseLoneNode(int level) {
-        if (level > 0 && width(leaves, level - 1) % 2 == 1) {
-            int last = width(leaves, level) - 1;
-            node(level - 1, 2 * last).copyTo(segmentOf(levels.get(level), last), offsetOf(last));
-        }
-    }
-
-    private void gather(int level, int[] nodes, int from, int count, byte[] out) {
-        List<byte[]> segments = levels.get(level);
+    private void prefetch(byte[][] segments, int[] parents, int from, int count) {
+        int sum = 0;
         for (int i = from; i < from + count; i++) {
-            HashCopier.copyHash(segmentOf(segments, nodes[i]), offsetOf(nodes[i]), out, i * Hash.BYTES);
-        }
-    }
-
-    private void gatherChildren(int level, int[] nodes, int from, int count, byte[] out) {
-        List<byte[]> segments = levels.get(level - 1);
-        for (int i = 0; i < count; i++) {
-            int left = 2 * nodes[from + i];
+            int left = 2 * parents[i];
             byte[] segment = segmentOf(segments, left);
-            HashCopier.copyHash(segment, offsetOf(left), out, i * PAIR_BYTES);
-            HashCopier.copyHash(segment, offsetOf(left) + Hash.BYTES, out, i * PAIR_BYTES + Hash.BYTES);
+            sum += segment[offsetOf(left)] + segment[offsetOf(left) + PAIR_BYTES - 1];
         }
+        prefetched += sum;
     }
 
-    private void scatter(int level, int[] nodes, int from, int count, byte[] hashes) {
-        List<byte[]> segments = levels.get(level);
+    /** Saves and replaces the changed nodes from one of them on, up to that index. Returns how many are done then. */
+    private static int store(byte[][] segments, int[] nodes, int from, int lastIndex, byte[] hashes, byte[] before) {
+        int i = from;
+        for (; i < nodes.length && nodes[i] <= lastIndex; i++) {
+            byte[] segment = segmentOf(segments, nodes[i]);
+            HashCopier.copyHash(segment, offsetOf(nodes[i]), before, i * Hash.BYTES);
+            HashCopier.copyHash(hashes, i * Hash.BYTES, segment, offsetOf(nodes[i]));
+        }
+        return i;
+    }
+
+    private void gatherChildren(byte[][] segments, int[] parents, int from, int count) {
         for (int i = 0; i < count; i++) {
-            int node = nodes[from + i];
-            HashCopier.copyHash(hashes, i * Hash.BYTES, segmentOf(segments, node), offsetOf(node));
+            int left = 2 * parents[from + i];
+            System.arraycopy(segmentOf(segments, left), offsetOf(left), pairs, i * PAIR_BYTES, PAIR_BYTES);
         }
     }
 
-    private static byte[] segmentOf(List<byte[]> segments, int index) {
-        return segments.get(index / SEGMENT);
+    private static byte[] segmentOf(byte[][] segments, int index) {
+        return segments[index / SEGMENT];
     }
 
     private static int offsetOf(int index) {

@@ -39,11 +39,11 @@ final class AccountRules {
         context.put(book.withAccount(number));
         var account =
                 new Account(number, member, open.asset(), AccountStatus.OPEN, false, open.keys(), 0, 0, Hash.ZERO);
-        return note(account, Entry.Kind.OPEN, context);
+        return note(context.open(account), Entry.Kind.OPEN, context);
     }
 
     static Outcome setStatus(SetStatus set, TransactionContext context) {
-        Account account = context.find(set.account());
+        WorkingAccount account = context.find(set.account());
         if (account == null) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
@@ -54,14 +54,14 @@ final class AccountRules {
             return Outcome.ACCOUNT_CLOSED;
         }
         return switch (set.status()) {
-            case OPEN -> note(RecordEdits.withStatus(account, AccountStatus.OPEN), Entry.Kind.THAW, context);
-            case FROZEN -> note(RecordEdits.withStatus(account, AccountStatus.FROZEN), Entry.Kind.FREEZE, context);
+            case OPEN -> change(account, AccountStatus.OPEN, Entry.Kind.THAW, context);
+            case FROZEN -> change(account, AccountStatus.FROZEN, Entry.Kind.FREEZE, context);
             case CLOSED -> close(account, context);
         };
     }
 
     static Outcome rekey(Rekey rekey, TransactionContext context) {
-        Account account = context.find(rekey.account());
+        WorkingAccount account = context.find(rekey.account());
         if (account == null) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
@@ -74,11 +74,12 @@ final class AccountRules {
         if (account.status() == AccountStatus.FROZEN && !context.isSignedByMember(account.member())) {
             return Outcome.ACCOUNT_FROZEN;
         }
-        return note(RecordEdits.withKeys(account, rekey.keys()), Entry.Kind.REKEY, context);
+        context.edit(account, was -> RecordEdits.withKeys(was, rekey.keys()));
+        return note(account, Entry.Kind.REKEY, context);
     }
 
-    static boolean areOpen(Account... accounts) {
-        for (Account account : accounts) {
+    static boolean areOpen(WorkingAccount... accounts) {
+        for (WorkingAccount account : accounts) {
             if (account.status() != AccountStatus.OPEN) {
                 return false;
             }
@@ -87,20 +88,26 @@ final class AccountRules {
     }
 
     /** A closed account is reported before a frozen one, so that nobody waits in vain for a thaw. */
-    static Outcome whyNotOpen(Account... accounts) {
+    static Outcome whyNotOpen(WorkingAccount... accounts) {
         return Stream.of(accounts).anyMatch(account -> account.status() == AccountStatus.CLOSED)
                 ? Outcome.ACCOUNT_CLOSED
                 : Outcome.ACCOUNT_FROZEN;
     }
 
-    private static Outcome close(Account account, TransactionContext context) {
-        if (account.balance() != 0 || account.held() != 0 || account.issuer()) {
+    private static Outcome close(WorkingAccount account, TransactionContext context) {
+        if (account.balance() != 0 || account.held() != 0 || account.terms().issuer()) {
             return Outcome.ACCOUNT_IN_USE;
         }
-        return note(RecordEdits.withStatus(account, AccountStatus.CLOSED), Entry.Kind.CLOSE, context);
+        return change(account, AccountStatus.CLOSED, Entry.Kind.CLOSE, context);
     }
 
-    private static Outcome note(Account account, Entry.Kind kind, TransactionContext context) {
+    private static Outcome change(
+            WorkingAccount account, AccountStatus status, Entry.Kind kind, TransactionContext context) {
+        context.edit(account, was -> RecordEdits.withStatus(was, status));
+        return note(account, kind, context);
+    }
+
+    private static Outcome note(WorkingAccount account, Entry.Kind kind, TransactionContext context) {
         context.post(account, kind, Entry.NOBODY, 0, 0);
         return Outcome.SETTLED;
     }

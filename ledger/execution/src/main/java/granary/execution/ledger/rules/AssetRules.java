@@ -1,6 +1,5 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.RecordKey;
@@ -19,7 +18,7 @@ final class AssetRules {
     private AssetRules() {}
 
     static Outcome define(DefineAsset define, TransactionContext context) {
-        Account issuer = context.find(define.issuer());
+        WorkingAccount issuer = context.find(define.issuer());
         if (issuer == null) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
@@ -41,7 +40,7 @@ final class AssetRules {
             return Outcome.REGISTER_FULL;
         }
         assets.add(define.asset());
-        context.put(RecordEdits.asIssuer(issuer));
+        context.edit(issuer, RecordEdits::asIssuer);
         context.put(new Asset(define.asset(), define.goods(), issuer.number(), BigInteger.ZERO));
         context.put(new Catalogue(member, assets));
         return Outcome.SETTLED;
@@ -53,8 +52,8 @@ final class AssetRules {
             return outcome;
         }
         Asset asset = asset(issue.asset(), context);
-        Account issuer = context.account(asset.issuer());
-        Account payee = context.account(issue.to());
+        WorkingAccount issuer = context.account(asset.issuer());
+        WorkingAccount payee = context.account(issue.to());
         if (!AccountRules.areOpen(issuer, payee)) {
             return AccountRules.whyNotOpen(issuer, payee);
         }
@@ -72,8 +71,8 @@ final class AssetRules {
             return outcome;
         }
         Asset asset = asset(redeem.asset(), context);
-        Account issuer = context.account(asset.issuer());
-        Account holder = context.account(redeem.from());
+        WorkingAccount issuer = context.account(asset.issuer());
+        WorkingAccount holder = context.account(redeem.from());
         if (!context.isSignedFor(holder)) {
             return Outcome.MISSING_SIGNER;
         }
@@ -96,11 +95,11 @@ final class AssetRules {
         if (!(context.find(new RecordKey.OfAsset(id)) instanceof Asset asset)) {
             return Outcome.UNKNOWN_ASSET;
         }
-        Account account = context.find(number);
+        WorkingAccount account = context.find(number);
         if (account == null) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
-        if (!account.asset().equals(id)) {
+        if (!account.terms().decode().asset().equals(id)) {
             return Outcome.WRONG_ASSET;
         }
         return context.isSignedFor(context.account(asset.issuer())) ? Outcome.SETTLED : Outcome.NOT_ISSUER;

@@ -2,20 +2,17 @@ package granary.execution.ledger.rules;
 
 import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.history.PackedEntries;
-import granary.execution.ledger.register.HashCopier;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.HashDomain;
 import granary.protocol.state.Entry;
 import granary.protocol.transaction.TransactionKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 
 /**
  * Accumulates the entries that the running block makes, in the very layout that is hashed. It numbers them for their
- * members at once, and hash-chains them a little later, when there are enough to hash many at a time.
+ * members at once, and hash-chains them when the block ends, so that many can be hashed at a time.
  */
 final class EntryLog {
     /** This value replaces an entry's index when the account has had no entry in this block. */
@@ -30,7 +27,6 @@ final class EntryLog {
     private final long[] sequences;
 
     private ByteBuffer entries = ByteBuffer.allocate(FIRST_CAPACITY * Entry.MAX_BYTES);
-    private byte[] hashes = new byte[FIRST_CAPACITY * Hash.BYTES];
 
     /** For each entry, the index of its account's previous one. */
     private int[] earlier = new int[FIRST_CAPACITY];
@@ -39,7 +35,7 @@ final class EntryLog {
     private int[] starts = new int[FIRST_CAPACITY + 1];
 
     private int count;
-    private int chained;
+
     private long height;
     private long timeMillis;
 
@@ -56,13 +52,8 @@ final class EntryLog {
         return sequences[member];
     }
 
-    /**
-     * Returns the new entry's index.
-     *
-     * @param latest the index of the account's latest entry, or {@link #NONE}
-     * @param head what the entry follows if there is no such index
-     */
-    int add(long account, int member, int latest, Hash head, Posting posting, long balance, long held) {
+    /** Applies the posting to the account, and adds its entry. */
+    void post(WorkingAccount account, Posting posting) {
         if (count == earlier.length) {
             // The fullest block has over 200,000 entries, and doubling could leave much of this unused.
             resize(count + (count < MOST_KEPT ? count : count / 4));
@@ -72,50 +63,41 @@ final class EntryLog {
             entries = ByteBuffer.allocate(entries.capacity() + entries.capacity() / 4)
                     .put(entries.flip());
         }
-        earlier[count] = latest;
+        earlier[count] = account.latestEntry();
+        account.apply(posting, count);
+        int member = account.member();
         TransactionKey key = posting.cause().transaction();
         ByteBuffer out = entries;
-        put(out, head).putLong(account).putShort((short) member).putLong(sequences[member]++);
+        put(out, account.terms().entries())
+                .putLong(account.number())
+                .putShort((short) member)
+                .putLong(sequences[member]++);
         out.putLong(height).putLong(timeMillis).putInt(posting.cause().position());
         out.putLong(key.origin()).putLong(key.id().high()).putLong(key.id().low());
         put(out, key.bodyHash()).put((byte) posting.cause().step()).put((byte)
                 posting.kind().code());
         out.putLong(posting.counterparty()).putLong(posting.amount()).putLong(posting.heldAmount());
-        out.putLong(balance).putLong(held).put((byte) reference.length).put(reference);
-        starts[count + 1] = out.position();
-        return count++;
+        out.putLong(account.balance())
+                .putLong(account.held())
+                .put((byte) reference.length)
+                .put(reference);
+        starts[++count] = out.position();
     }
 
-    /**
-     * Hashes the entries so far, in groups. An entry holds the hash of its account's previous entry, so a group ends
-     * before an entry that needs a hash from the same group.
-     */
-    void chain() {
-        while (chained < count) {
-            int end = chained;
-            for (; end < count && earlier[end] < chained; end++) {
-                if (earlier[end] != NONE) {
-                    HashCopier.copyHash(hashes, earlier[end] * Hash.BYTES, entries.array(), starts[end]);
-                }
-            }
-            HashDomain.ENTRY.hashEach(entries.array(), starts, chained, end, hashes);
-            chained = end;
-        }
-    }
-
-    Hash hash(int index) {
-        return Hash.at(hashes, Objects.checkIndex(index, chained) * Hash.BYTES);
+    /** Takes back the latest entry, which was of that member. */
+    void removeLast(int member) {
+        sequences[member]--;
+        entries.position(starts[--count]);
     }
 
     /** Ends a block, and starts afresh. */
     EntryTree end() {
-        chain();
-        var packed = new PackedEntries(
-                Bytes.wrap(Arrays.copyOf(entries.array(), entries.position())), Arrays.copyOf(starts, count + 1));
-        var tree = new EntryTree(packed, hashes);
+        byte[] bytes = Arrays.copyOf(entries.array(), entries.position());
+        int[] bounds = Arrays.copyOf(starts, count + 1);
+        byte[] hashes = EntryChains.hash(bytes, bounds, earlier);
+        var tree = new EntryTree(new PackedEntries(Bytes.wrap(bytes), bounds), hashes);
         entries.clear();
         count = 0;
-        chained = 0;
         if (earlier.length > MOST_KEPT) {
             resize(MOST_KEPT);
         }
@@ -127,7 +109,7 @@ final class EntryLog {
 
     private void resize(int capacity) {
         starts = Arrays.copyOf(starts, capacity + 1);
-        hashes = Arrays.copyOf(hashes, capacity * Hash.BYTES);
+
         earlier = Arrays.copyOf(earlier, capacity);
     }
 

@@ -1,7 +1,6 @@
 package granary.execution.ledger.rules;
 
 import granary.protocol.codec.Bytes;
-import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
@@ -24,7 +23,8 @@ public final class HoldRules {
     private HoldRules() {}
 
     static Outcome place(PlaceHold terms, TransactionContext context) {
-        Outcome outcome = TransferRules.validate(terms.from(), terms.to(), terms.amount(), context);
+        Outcome outcome =
+                TransferRules.validate(context.find(terms.from()), context.find(terms.to()), terms.amount(), context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
@@ -34,7 +34,7 @@ public final class HoldRules {
         if (hasLapsed(terms, context.ledgerMillis())) {
             return Outcome.HOLD_EXPIRED;
         }
-        Account payer = context.account(terms.from());
+        WorkingAccount payer = context.account(terms.from());
         MemberBook book = context.book(payer.member());
         if (!hasPlace(payer, book, context)) {
             return Outcome.REGISTER_FULL;
@@ -55,12 +55,12 @@ public final class HoldRules {
         if (!(context.find(new RecordKey.OfHold(post.hold())) instanceof Hold hold)) {
             return Outcome.UNKNOWN_HOLD;
         }
-        Account poster = context.account(hold.terms().poster());
+        WorkingAccount poster = context.account(hold.terms().poster());
         Outcome outcome = validateUse(hold, context.isSignedFor(poster), context);
         if (outcome != Outcome.SETTLED) {
             return outcome;
         }
-        Account payee = context.account(hold.terms().to());
+        WorkingAccount payee = context.account(hold.terms().to());
         if (!AccountRules.areOpen(poster, payee)) {
             return AccountRules.whyNotOpen(poster, payee);
         }
@@ -85,8 +85,8 @@ public final class HoldRules {
         if (!(context.find(new RecordKey.OfHold(release.hold())) instanceof Hold hold)) {
             return Outcome.UNKNOWN_HOLD;
         }
-        Account releaser = context.account(hold.terms().releaser());
-        Account payer = context.account(hold.terms().from());
+        WorkingAccount releaser = context.account(hold.terms().releaser());
+        WorkingAccount payer = context.account(hold.terms().from());
         // The payer's member is the way past a releaser that was stopped, or that will not act. It is never enough
         // alone.
         boolean withMember = context.isSignedByMember(payer.member());
@@ -106,12 +106,12 @@ public final class HoldRules {
 
     /** Gives back what remains of an active hold whose expiry has passed. */
     public static void expire(Hold hold, long ledgerMillis, WorkingState state) {
-        Account payer = Objects.requireNonNull(state.account(hold.terms().from()));
+        WorkingAccount payer = Objects.requireNonNull(state.account(hold.terms().from()));
         var placing = new TransactionKey(hold.id().origin(), hold.id().id(), hold.bodyHash());
         var cause = new Posting.Cause(placing, Entry.NO_POSITION, hold.id().step(), Bytes.EMPTY);
         var posting = new Posting(cause, Entry.Kind.EXPIRY, hold.terms().to(), hold.remaining(), -hold.remaining());
         state.put(RecordEdits.ended(hold, Hold.State.EXPIRED, ledgerMillis));
-        state.post(RecordEdits.after(payer, posting), posting);
+        state.post(payer, posting);
         MemberBook book = state.book(payer.member());
         state.put(book.withHolds(book.holds() - 1));
     }
@@ -120,7 +120,7 @@ public final class HoldRules {
      * A customer's hold for itself looks just like a lien, so nobody else may end it. Without its member's signature an
      * account therefore gets only a small share of the places, and all accounts together get half.
      */
-    private static boolean hasPlace(Account payer, MemberBook book, TransactionContext context) {
+    private static boolean hasPlace(WorkingAccount payer, MemberBook book, TransactionContext context) {
         int places = context.limitsOf(payer.member()).holds();
         if (context.isSignedByMember(payer.member())) {
             return book.holds() < places;

@@ -12,7 +12,7 @@ import java.math.BigInteger;
 public final class RecordEdits {
     private RecordEdits() {}
 
-    public static Account withHead(Account was, Hash entries) {
+    public static Account withAmounts(Account was, long balance, long held, Hash entries) {
         return new Account(
                 was.number(),
                 was.member(),
@@ -20,8 +20,8 @@ public final class RecordEdits {
                 was.status(),
                 was.issuer(),
                 was.keys(),
-                was.balance(),
-                was.held(),
+                balance,
+                held,
                 entries);
     }
 
@@ -35,25 +35,6 @@ public final class RecordEdits {
 
     static Account asIssuer(Account was) {
         return governed(was, was.status(), true, was.keys());
-    }
-
-    /** Applies a posting to an account. The rules exclude overdraft and overflow, so either one stops the node. */
-    public static Account after(Account was, Posting posting) {
-        long balance = Math.addExact(was.balance(), posting.amount());
-        long held = Math.addExact(was.held(), posting.heldAmount());
-        if (balance < 0 || held < 0 || balance + held < 0) {
-            throw new IllegalStateException("account " + was.number() + " cannot bear " + posting);
-        }
-        return new Account(
-                was.number(),
-                was.member(),
-                was.asset(),
-                was.status(),
-                was.issuer(),
-                was.keys(),
-                balance,
-                held,
-                was.entries());
     }
 
     static Asset withMoreIssued(Asset was, long amount) {

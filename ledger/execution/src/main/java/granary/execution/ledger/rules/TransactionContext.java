@@ -1,5 +1,6 @@
 package granary.execution.ledger.rules;
 
+import granary.execution.ledger.register.EncodedAccount;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.register.Account;
@@ -9,7 +10,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
-import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
@@ -22,15 +23,15 @@ import granary.protocol.transaction.Operation.ReleaseHold;
 import granary.protocol.transaction.Operation.SetStatus;
 import granary.protocol.transaction.Operation.Transfer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one transaction's operations atomically, on copies of the records. Each operation sees what the earlier ones
- * did, and the working state changes only once all have passed.
+ * Runs one transaction's operations atomically. Each operation sees what the earlier ones did. Accounts are changed in
+ * place, and put back if an operation is refused. Other records are written only once all operations have passed.
  */
 public final class TransactionContext {
     private final WorkingState state;
@@ -38,14 +39,12 @@ public final class TransactionContext {
     private final int position;
     private final long ledgerMillis;
 
-    /** The accounts that the transaction has read, as its operations have left them. */
-    private final Map<Long, Account> accounts = new HashMap<>();
+    /** What each change to an account overwrote, earliest first. */
+    private final List<WorkingAccount.Saved> undo = new ArrayList<>(2);
 
-    /** Signatures are checked against an account's keys as first seen, so no operation can give itself a right. */
-    private final Map<Long, Keyring> firstKeys = new HashMap<>();
+    /** The new records other than accounts, earliest first. */
+    private final List<RegisterRecord> writes = new ArrayList<>();
 
-    private final Map<RecordKey, RegisterRecord> changed = new HashMap<>();
-    private final List<Runnable> writes = new ArrayList<>();
     private int step;
 
     public TransactionContext(WorkingState state, VerifiedTransaction transaction, int position, long ledgerMillis) {
@@ -57,14 +56,16 @@ public final class TransactionContext {
 
     /** Runs the operations in order. The first refusal becomes the transaction's outcome. */
     public Outcome run() {
-        for (Operation operation : transaction.operations()) {
-            Outcome outcome = apply(operation);
+        for (; step < transaction.operations().size(); step++) {
+            Outcome outcome = apply(transaction.operations().get(step));
             if (outcome != Outcome.SETTLED) {
+                undo.reversed().forEach(state::undo);
                 return outcome;
             }
-            step++;
         }
-        writes.forEach(Runnable::run);
+        for (RegisterRecord record : writes) {
+            state.put(record);
+        }
         return Outcome.SETTLED;
     }
 
@@ -101,63 +102,81 @@ public final class TransactionContext {
     }
 
     @Nullable
-    Account find(long number) {
-        Account account = accounts.computeIfAbsent(number, state::account);
-        if (account != null) {
-            firstKeys.putIfAbsent(number, account.keys());
-        }
-        return account;
+    WorkingAccount find(long number) {
+        return state.account(number);
     }
 
     /** Returns an account that is known to exist. No account is ever removed. */
-    Account account(long number) {
+    WorkingAccount account(long number) {
         return Objects.requireNonNull(find(number));
     }
 
     /** Finds any record other than an account. */
     @Nullable
     RegisterRecord find(RecordKey key) {
-        RegisterRecord record = changed.get(key);
-        return record != null ? record : state.get(key);
+        for (RegisterRecord record : writes.reversed()) {
+            if (record.key().equals(key)) {
+                return record;
+            }
+        }
+        return state.get(key);
     }
 
     MemberBook book(int member) {
-        return changed.get(new RecordKey.OfBook(member)) instanceof MemberBook book ? book : state.book(member);
+        return (MemberBook) Objects.requireNonNull(find(new RecordKey.OfBook(member)));
     }
 
     int activeHoldsOn(long payer) {
-        int count = state.activeHoldsOn(payer);
-        for (RegisterRecord record : changed.values()) {
+        var latest = new TreeMap<HoldId, Hold>();
+        for (RegisterRecord record : writes) {
             if (record instanceof Hold hold && hold.terms().from() == payer) {
-                count += HoldCounts.change(state.get(hold.key()), hold);
+                latest.put(hold.id(), hold);
             }
+        }
+        int count = state.activeHoldsOn(payer);
+        for (Hold hold : latest.values()) {
+            count += HoldCounts.change(state.get(hold.key()), hold);
         }
         return count;
     }
 
-    boolean isSignedFor(Account account) {
-        return Objects.requireNonNull(firstKeys.get(account.number())).isSatisfiedBy(transaction.signers());
+    /** Signatures are checked against an account's keys as first seen, so no operation can give itself a right. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSignedFor(WorkingAccount account) {
+        for (WorkingAccount.Saved saved : undo) {
+            EncodedAccount first = saved.terms();
+            if (saved.account() == account && first != null) {
+                return first.isSatisfiedBy(transaction.signers());
+            }
+        }
+        return account.terms().isSatisfiedBy(transaction.signers());
     }
 
     boolean isSignedByMember(int member) {
         return transaction.isSignedByMember(member, epoch());
     }
 
+    /** Writes any record other than an account. */
     void put(RegisterRecord record) {
-        if (record instanceof Account account) {
-            accounts.put(account.number(), account);
-        } else {
-            changed.put(record.key(), record);
-        }
-        writes.add(() -> state.put(record));
+        writes.add(record);
     }
 
-    /** Makes an entry. The account takes on the given status and keys, and the given changes in its amounts. */
-    void post(Account account, Entry.Kind kind, long counterparty, long amount, long heldAmount) {
-        var posting = new Posting(cause(), kind, counterparty, amount, heldAmount);
-        Account after = RecordEdits.after(account, posting);
-        accounts.put(after.number(), after);
-        firstKeys.putIfAbsent(after.number(), after.keys());
-        writes.add(() -> state.post(after, posting));
+    WorkingAccount open(Account record) {
+        WorkingAccount account = state.unopened(record.number());
+        undo.add(account.save());
+        account.setTerms(record);
+        return account;
+    }
+
+    /** Changes an account's status or keys, or makes it an issuer. */
+    void edit(WorkingAccount account, UnaryOperator<Account> change) {
+        undo.add(account.save());
+        account.setTerms(change.apply(account.terms().decode()));
+    }
+
+    /** Changes the account's amounts, and makes an entry. */
+    void post(WorkingAccount account, Entry.Kind kind, long counterparty, long amount, long heldAmount) {
+        undo.add(account.save());
+        state.post(account, new Posting(cause(), kind, counterparty, amount, heldAmount));
     }
 }

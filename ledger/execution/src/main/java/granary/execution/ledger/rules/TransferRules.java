@@ -1,9 +1,10 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.register.Account;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation.Transfer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for transferring an amount from one account to another. */
 final class TransferRules {
@@ -11,27 +12,28 @@ final class TransferRules {
 
     static Outcome transfer(Transfer transfer, TransactionContext context) {
         long amount = transfer.amount();
-        Outcome outcome = validate(transfer.from(), transfer.to(), amount, context);
+        WorkingAccount payer = context.find(transfer.from());
+        WorkingAccount payee = context.find(transfer.to());
+        Outcome outcome = validate(payer, payee, amount, context);
         if (outcome == Outcome.SETTLED) {
-            context.post(context.account(transfer.from()), Entry.Kind.TRANSFER, transfer.to(), -amount, 0);
-            context.post(context.account(transfer.to()), Entry.Kind.TRANSFER, transfer.from(), amount, 0);
+            context.post(Objects.requireNonNull(payer), Entry.Kind.TRANSFER, transfer.to(), -amount, 0);
+            context.post(Objects.requireNonNull(payee), Entry.Kind.TRANSFER, transfer.from(), amount, 0);
         }
         return outcome;
     }
 
-    static Outcome validate(long from, long to, long amount, TransactionContext context) {
+    static Outcome validate(
+            @Nullable WorkingAccount payer, @Nullable WorkingAccount payee, long amount, TransactionContext context) {
         if (amount <= 0) {
             return Outcome.BAD_AMOUNT;
         }
-        Account payer = context.find(from);
-        Account payee = context.find(to);
         if (payer == null || payee == null) {
             return Outcome.UNKNOWN_ACCOUNT;
         }
-        if (from == to) {
+        if (payer.number() == payee.number()) {
             return Outcome.SAME_ACCOUNT;
         }
-        if (!payer.asset().equals(payee.asset())) {
+        if (!payer.terms().hasAssetOf(payee.terms())) {
             return Outcome.WRONG_ASSET;
         }
         if (!context.isSignedFor(payer)) {
@@ -47,7 +49,7 @@ final class TransferRules {
     }
 
     /** The held amount counts too, so that releasing it can never overflow the balance. */
-    static boolean canReceive(Account payee, long amount) {
+    static boolean canReceive(WorkingAccount payee, long amount) {
         return payee.balance() + payee.held() <= Long.MAX_VALUE - amount;
     }
 }

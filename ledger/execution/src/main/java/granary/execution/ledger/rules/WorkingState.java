@@ -1,9 +1,11 @@
 package granary.execution.ledger.rules;
 
 import granary.execution.ledger.history.EntryTree;
+import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.register.RegisterChange;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
@@ -13,7 +15,6 @@ import granary.protocol.register.RegisterLeaf;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.transaction.HoldId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,13 +22,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A write-back cache over the register, which holds the running block's changes. The rules read and write decoded
+ * A write-back cache over the register, which holds the running block's changes. The rules read and write
  * records here, and the register is updated once, when the block ends.
  */
 public final class WorkingState {
-    /** The entries and the register change of a finished block. */
-    public record Closed(EntryTree entries, RegisterChange change) {}
-
+    /** A record other than an account. */
     private static final class Cell {
         private final int slot;
 
@@ -38,9 +37,6 @@ public final class WorkingState {
         private @Nullable RegisterRecord record;
 
         private boolean changed;
-
-        /** An account's latest entry in this block. While there is one, the head in the record is out of date. */
-        private int latestEntry = EntryLog.NONE;
 
         Cell(int slot, @Nullable RegisterLeaf filed) {
             this.slot = slot;
@@ -55,21 +51,18 @@ public final class WorkingState {
     private final HoldQueues holds;
     private final HoldCounts holdCounts = new HoldCounts();
 
-    /**
-     * Members choose account numbers and could make their hash codes collide, but a crowded bin of a {@code HashMap}
-     * becomes a balanced tree.
-     */
-    private final Map<Long, Cell> accounts = new HashMap<>();
-
     private final Map<RecordKey, Cell> others = new TreeMap<>();
     private final List<Cell> changed = new ArrayList<>();
 
     /** For each member, how many entries its book in the register counts. */
     private final long[] filedEntries;
 
+    private WorkingAccounts accounts;
+
     public WorkingState(Epoch epoch, Register register) {
         this.epoch = epoch;
         this.register = register;
+        accounts = new WorkingAccounts(register, 0);
         holds = new HoldQueues(epoch);
         filedEntries = new long[epoch.members().size()];
         register.forEachButAccounts(record -> {
@@ -95,11 +88,17 @@ public final class WorkingState {
         entries.begin(block);
     }
 
-    /** The returned account's head may be out of date, so callers only pass it back unchanged. */
-    public @Nullable Account account(long number) {
-        return (Account) cellOfAccount(number).record;
+    public @Nullable WorkingAccount account(long number) {
+        WorkingAccount account = accounts.get(number);
+        return account.exists() ? account : null;
     }
 
+    /** Returns the place of an account that does not exist yet. */
+    WorkingAccount unopened(long number) {
+        return accounts.get(number);
+    }
+
+    /** Returns any record other than an account. */
     public @Nullable RegisterRecord get(RecordKey key) {
         return cellOf(key).record;
     }
@@ -118,6 +117,7 @@ public final class WorkingState {
         return holdCounts.on(payer);
     }
 
+    /** Writes any record other than an account. */
     public void put(RegisterRecord record) {
         Cell cell = cellOf(record.key());
         if (record instanceof Hold hold) {
@@ -127,26 +127,26 @@ public final class WorkingState {
         change(cell, record);
     }
 
-    /** Makes an entry, and keeps the account as the posting left it. */
-    void post(Account after, Posting posting) {
-        Cell cell = cellOfAccount(after.number());
-        change(cell, after);
-        cell.latestEntry = entries.add(
-                after.number(),
-                after.member(),
-                cell.latestEntry,
-                after.entries(),
-                posting,
-                after.balance(),
-                after.held());
+    /** Changes the account's amounts, and makes an entry. */
+    void post(WorkingAccount account, Posting posting) {
+        entries.post(account, posting);
     }
 
-    /** Hashes the entries that have piled up, between transactions, so that less is left for the block's end. */
-    public void chainEntries() {
-        entries.chain();
+    /** Takes back the latest change to any account, with its entry if it made one. */
+    void undo(WorkingAccount.Saved before) {
+        if (before.account().latestEntry() != before.latestEntry()) {
+            entries.removeLast(before.account().member());
+        }
+        before.restore();
     }
 
-    public Closed close() {
+    /** Hashes the block's entries, once it has made them all. The register stays as it is. */
+    public EntryTree endEntries() {
+        return entries.end();
+    }
+
+    /** Writes the block's changes to the register, given what {@link #endEntries} returned. */
+    public RegisterChange close(EntryTree tree) {
         holds.dropSurplus(hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
         for (int member = 0; member < filedEntries.length; member++) {
             if (entries.nextSequence(member) != filedEntries[member]) {
@@ -154,22 +154,27 @@ public final class WorkingState {
                 put(book(member).withEntries(filedEntries[member]));
             }
         }
-        EntryTree tree = entries.end();
-        var closed = new Closed(tree, file(tree));
-        accounts.clear();
+        RegisterChange change = file(tree);
+        accounts = new WorkingAccounts(register, accounts.all().size());
         others.clear();
         changed.clear();
-        return closed;
+        return change;
     }
 
     private RegisterChange file(EntryTree tree) {
         var replaced = new ArrayList<Register.Replacement>(changed.size());
         var removed = new ArrayList<RecordKey>();
         var added = new ArrayList<RegisterRecord>();
+        var tails = new AccountTails(accounts.all().size());
+        for (WorkingAccount account : accounts.all()) {
+            if (account.hasNewTerms()) {
+                change(load(new RecordKey.OfAccount(account.number())), recordOf(account, tree));
+            } else if (account.latestEntry() != EntryLog.NONE) {
+                tails.add(account.slot(), account.balance(), account.held(), tree.hash(account.latestEntry()));
+            }
+        }
         for (Cell cell : changed) {
-            RegisterRecord record = cell.record instanceof Account account && cell.latestEntry != EntryLog.NONE
-                    ? RecordEdits.withHead(account, tree.hash(cell.latestEntry))
-                    : cell.record;
+            RegisterRecord record = cell.record;
             if (record != null && cell.filed != null) {
                 replaced.add(new Register.Replacement(cell.slot, new RegisterLeaf(cell.filed.next(), record)));
             } else if (record != null) {
@@ -178,7 +183,13 @@ public final class WorkingState {
                 removed.add(cell.filed.record().key());
             }
         }
-        return register.update(replaced, removed, added);
+        return register.update(tails, replaced, removed, added);
+    }
+
+    private static Account recordOf(WorkingAccount account, EntryTree tree) {
+        Account terms = account.terms().decode();
+        Hash head = account.latestEntry() == EntryLog.NONE ? terms.entries() : tree.hash(account.latestEntry());
+        return RecordEdits.withAmounts(terms, account.balance(), account.held(), head);
     }
 
     private void change(Cell cell, @Nullable RegisterRecord record) {
@@ -190,13 +201,7 @@ public final class WorkingState {
     }
 
     private Cell cellOf(RecordKey key) {
-        return key instanceof RecordKey.OfAccount(long number)
-                ? cellOfAccount(number)
-                : others.computeIfAbsent(key, this::load);
-    }
-
-    private Cell cellOfAccount(long number) {
-        return accounts.computeIfAbsent(number, _ -> load(new RecordKey.OfAccount(number)));
+        return others.computeIfAbsent(key, this::load);
     }
 
     private Cell load(RecordKey key) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.Fixture;
 import granary.execution.ledger.Market;
+import granary.execution.ledger.dedup.KeyedHash;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
@@ -44,7 +45,7 @@ class RegisterTest {
     private final List<RegisterChange> changes = new ArrayList<>();
     private final List<List<RegisterLeaf>> earlier = new ArrayList<>();
     private final Fixture fixture = new Fixture(List.of(1L));
-    private final Register register = Register.open(fixture.genesis, fixture.opening);
+    private final Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
 
     RegisterTest() {
         fixture.opening.forEachRecord(fixture.genesis, record -> {
@@ -91,6 +92,14 @@ class RegisterTest {
                         ProvenRecords proven = register.prove(key);
                         assertThat(proven.answers(key) && proven.areIn(state)).isTrue();
                         assertThat(register.get(key)).isEqualTo(filed.get(key));
+                        if (key instanceof RecordKey.OfAccount(long number)) {
+                            int slot = register.slotOfAccount(number);
+                            assertThat(
+                                            slot == Register.NO_SLOT
+                                                    ? null
+                                                    : register.accountAt(slot).decode())
+                                    .isEqualTo(filed.get(key));
+                        }
                     });
             assertThat(register.size()).isEqualTo(filed.size());
             for (RecordKey key : filed.keySet()) {
@@ -98,7 +107,8 @@ class RegisterTest {
                 assertThat(register.prove(key).leaves().getFirst().next())
                         .isEqualTo(Objects.requireNonNullElse(filed.higherKey(key), filed.firstKey()));
             }
-            register.prefetch(random.longs(64).toArray());
+            long[] numbers = random.longs(64).toArray();
+            register.prefetch(numbers, numbers.length);
         }
         var others = new ArrayList<RegisterRecord>();
         register.forEachButAccounts(others::add);
@@ -123,8 +133,10 @@ class RegisterTest {
             cursor += swept.count();
         }
 
-        assertThat(new Register(fromGenesis, register.size()).root()).isEqualTo(register.root());
-        assertThat(new Register(fromSweep, register.size()).root()).isEqualTo(register.root());
+        assertThat(new Register(fromGenesis, register.size(), new KeyedHash(2)).root())
+                .isEqualTo(register.root());
+        assertThat(new Register(fromSweep, register.size(), new KeyedHash(2)).root())
+                .isEqualTo(register.root());
     }
 
     private void change(int replacements, int removals, int additions) {
@@ -152,6 +164,7 @@ class RegisterTest {
             }
         }
         changes.add(register.update(
+                new AccountTails(0),
                 replaced,
                 List.copyOf(removed.reversed()),
                 List.copyOf(added.reversed().values())));

@@ -1,0 +1,68 @@
+package granary.execution.ledger.rules;
+
+import granary.execution.ledger.dedup.KeyedHash;
+import granary.execution.ledger.register.Register;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The accounts that the running block has used, in a hash table that no choice of account numbers can crowd. */
+final class WorkingAccounts {
+    private final Register register;
+    private final KeyedHash keyedHash;
+    private final List<WorkingAccount> used = new ArrayList<>();
+
+    /** Each place is zero, or has half of a number's keyed hash and then its index in {@link #used}, plus one. */
+    private long[] places;
+
+    /** The table starts with room for so many accounts. */
+    WorkingAccounts(Register register, int expected) {
+        this.register = register;
+        keyedHash = register.keyedHash();
+        places = new long[4 * Integer.highestOneBit(expected + 1)];
+    }
+
+    /** Returns the account, which is read from the register at its first use. It may not {@linkplain WorkingAccount#exists exist}. */
+    WorkingAccount get(long number) {
+        int hash = (int) keyedHash.of(number);
+        for (int at = hash & (places.length - 1); places[at] != 0; at = (at + 1) & (places.length - 1)) {
+            if (hashIn(places[at]) == hash) {
+                WorkingAccount account = used.get((int) places[at] - 1);
+                if (account.number() == number) {
+                    return account;
+                }
+            }
+        }
+        return load(number, hash);
+    }
+
+    /** In the order of their first use. */
+    List<WorkingAccount> all() {
+        return used;
+    }
+
+    private WorkingAccount load(long number, int hash) {
+        int slot = register.slotOfAccount(number);
+        var account = new WorkingAccount(number, slot, slot == Register.NO_SLOT ? null : register.accountAt(slot));
+        used.add(account);
+        if (2 * used.size() > places.length) {
+            long[] smaller = places;
+            places = new long[2 * smaller.length];
+            LongStream.of(smaller).filter(item -> item != 0).forEach(this::place);
+        }
+        place((long) hash << Integer.SIZE | used.size());
+        return account;
+    }
+
+    private void place(long item) {
+        int at = hashIn(item) & (places.length - 1);
+        while (places[at] != 0) {
+            at = (at + 1) & (places.length - 1);
+        }
+        places[at] = item;
+    }
+
+    private static int hashIn(long item) {
+        return (int) (item >>> Integer.SIZE);
+    }
+}
