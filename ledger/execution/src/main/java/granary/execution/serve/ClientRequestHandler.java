@@ -71,6 +71,7 @@ public final class ClientRequestHandler {
     public void ran(ExecutedBlock block, boolean finalizedItself) {
         readView.ran(block, finalizedItself, clock.steadyMillis());
         watches.ran(block);
+        keyLogs.ran(block);
         reads.advanceWaiting();
         keyLogs.advance();
     }

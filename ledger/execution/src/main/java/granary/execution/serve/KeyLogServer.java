@@ -2,10 +2,12 @@ package granary.execution.serve;
 
 import granary.execution.archive.Archive;
 import granary.execution.archive.StoredKeyLogs;
+import granary.execution.ledger.ExecutedBlock;
 import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.PackedUses;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ClientMessage.KeyLogRequest;
 import granary.protocol.port.Host;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers requests for pages of key logs. A request waits for news, then has the {@link ReadServer} prove its log's head
- * under a seal, and then waits for its member's turn at the disk. Each member has one page read at a time, and pays
- * for what is read.
+ * under a seal. The newest entries are then served from memory. For others it waits for its member's turn at the disk,
+ * where each member has one page read at a time, and pays for what is read.
  */
 final class KeyLogServer {
     /** The requests for pages of key logs that one member may have waiting. */
@@ -32,6 +34,12 @@ final class KeyLogServer {
 
     /** A request is dropped after this long, because the reader has asked another node by then. */
     private static final long TIMEOUT_MILLIS = 10_000;
+
+    /** All members share this rate for pages of key logs from memory. Beyond its share, a member's pages come from the disk. */
+    private static final long RECENT_BYTES_PER_SECOND = 32 << 20;
+
+    /** The burst that {@link #RECENT_BYTES_PER_SECOND} allows each member. */
+    private static final long RECENT_BURST_BYTES = 1 << 20;
 
     private static final class Pending {
         final ClientId client;
@@ -53,6 +61,8 @@ final class KeyLogServer {
     private final Archive archive;
     private final ReadView readView;
     private final ReadServer reads;
+    private final RecentKeyUses recent = new RecentKeyUses();
+    private final SharedRate recentRate;
 
     /** The requests of each member, in the order that they came. */
     private final Map<Integer, List<Pending>> waiting = new TreeMap<>();
@@ -64,6 +74,11 @@ final class KeyLogServer {
         this.archive = archive;
         this.readView = readView;
         this.reads = reads;
+        recentRate = new SharedRate(host.clock(), RECENT_BYTES_PER_SECOND, RECENT_BURST_BYTES);
+    }
+
+    void ran(ExecutedBlock block) {
+        recent.add(block.keyLogs());
     }
 
     void ask(ClientId client, KeyLogRequest request) {
@@ -141,9 +156,18 @@ final class KeyLogServer {
             if (frontier.size() == pending.request.from()) {
                 requestsOf(member).remove(pending);
                 send(pending, proof, Optional.of(new KeyLogPage(frontier, PackedUses.NONE, List.of())));
+                continue;
+            }
+            var head = new KeyLogHead(pending.request.log(), frontier);
+            Optional<KeyLogPage> page =
+                    recentRate.allows(pending.client) ? recent.page(head, pending.request.from()) : Optional.empty();
+            if (page.isPresent()) {
+                requestsOf(member).remove(pending);
+                recentRate.charge(pending.client, page.get().uses().bytes().length());
+                send(pending, proof, page);
             } else if (!reading.get(member)) {
                 requestsOf(member).remove(pending);
-                read(pending, proof, new KeyLogHead(pending.request.log(), frontier));
+                read(pending, proof, head);
             }
         }
     }
