@@ -10,25 +10,27 @@ import java.util.List;
  */
 final class Coefficients {
     private static final int BITS = 128;
-    private static final int PER_HASH = 4;
+    private static final int PER_HASH = 2;
 
-    private final MessageDigest sha512 = SignatureEquation.newSha512();
-    private final byte[] seed;
+    /** Processors have instructions for SHA-256, and none for SHA-512. */
+    private final MessageDigest sha256 = SignatureEquation.newDigest("SHA-256");
+
+    /** The hash of the batch, and then a counter. */
+    private final ByteBuffer seed;
+
     private byte[] block = {};
     private int drawn;
 
     Coefficients(List<SignatureEquation> batch) {
         for (SignatureEquation equation : batch) {
-            equation.describeTo(sha512);
+            equation.describeTo(sha256);
         }
-        seed = sha512.digest();
+        seed = ByteBuffer.allocate(sha256.getDigestLength() + Integer.BYTES).put(sha256.digest());
     }
 
     Weight next() {
         if (drawn % PER_HASH == 0) {
-            sha512.update(seed);
-            block = sha512.digest(
-                    ByteBuffer.allocate(Integer.BYTES).putInt(drawn).array());
+            block = sha256.digest(seed.putInt(seed.position(), drawn).array());
         }
         int bit = drawn++ % PER_HASH * BITS;
         return Weight.of(LittleEndian.bitsFrom(block, bit), LittleEndian.bitsFrom(block, bit + Long.SIZE));

@@ -1,5 +1,7 @@
 package granary.protocol.curve;
 
+import java.util.Arrays;
+
 /**
  * Accumulates a sum of scalar products modulo the group's order L = 2^252 + c, in limbs of 28 bits so that 2^252 is a
  * whole limb.
@@ -8,7 +10,7 @@ final class Scalar {
     private static final int LIMB_BITS = 28;
     private static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
     private static final int LOW_LIMBS = 9;
-    private static final long[] C = {0xcf5d3ed, 0x12631a5, 0x79cd658, 0xf9dea2f, 0x14de};
+    private static final long[] MINUS_C = {-0xcf5d3ed, -0x12631a5, -0x79cd658, -0xf9dea2f, -0x14de};
 
     /** Room for 2^31 products of 128 bits by 512. Every limb but the last is carried; the last has the sign. */
     private final long[] limbs = new long[24];
@@ -39,12 +41,7 @@ final class Scalar {
 
     /** Adds a number of at most 128 bits times one of at most 512. */
     void addProduct(long[] small, long[] large) {
-        for (int i = 0; i < small.length; i++) {
-            for (int j = 0; j < large.length; j++) {
-                limbs[i + j] += small[i] * large[j];
-            }
-        }
-        carry(limbs.length - 1);
+        addProduct(small, large, limbs.length - 1);
     }
 
     /**
@@ -64,23 +61,35 @@ final class Scalar {
     }
 
     private void fold(int top, int newTop) {
-        for (int i = LOW_LIMBS; i <= top; i++) {
-            long high = limbs[i];
-            limbs[i] = 0;
-            for (int j = 0; j < C.length; j++) {
-                limbs[i - LOW_LIMBS + j] -= high * C[j];
-            }
-        }
-        carry(newTop);
+        long[] high = Arrays.copyOfRange(limbs, LOW_LIMBS, top + 1);
+        Arrays.fill(limbs, LOW_LIMBS, top + 1, 0);
+        addProduct(MINUS_C, high, newTop);
     }
 
-    private void carry(int top) {
-        long carry = 0;
-        for (int i = 0; i < top; i++) {
-            carry += limbs[i];
-            limbs[i] = carry & LIMB_MASK;
-            carry >>= LIMB_BITS;
+    /**
+     * Works a column at a time, with the last five limbs of the large number in registers. Loops within loops cost more than
+     * their five products. The product must have no column beyond {@code top}.
+     */
+    private void addProduct(long[] small, long[] large, int top) {
+        long s0 = small[0];
+        long s1 = small[1];
+        long s2 = small[2];
+        long s3 = small[3];
+        long s4 = small[4];
+        long x1 = 0;
+        long x2 = 0;
+        long x3 = 0;
+        long x4 = 0;
+        long column = 0;
+        for (int i = 0; i <= top; i++) {
+            long x0 = i < large.length ? large[i] : 0;
+            column = (column >> LIMB_BITS) + (limbs[i] + s0 * x0 + s1 * x1 + s2 * x2 + s3 * x3 + s4 * x4);
+            limbs[i] = column & LIMB_MASK;
+            x4 = x3;
+            x3 = x2;
+            x2 = x1;
+            x1 = x0;
         }
-        limbs[top] += carry;
+        limbs[top] = column;
     }
 }

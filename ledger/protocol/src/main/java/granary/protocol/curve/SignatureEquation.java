@@ -13,7 +13,7 @@ import java.security.NoSuchProviderException;
  */
 public record SignatureEquation(byte[] key, byte[] signature, byte[] challenge) {
     private static final int HALF = 32;
-    private static final ThreadLocal<MessageDigest> SHA_512 = ThreadLocal.withInitial(SignatureEquation::newSha512);
+    private static final ThreadLocal<MessageDigest> SHA_512 = ThreadLocal.withInitial(() -> newDigest("SHA-512"));
 
     public static SignatureEquation of(byte[] key, byte[] message, byte[] signature) {
         MessageDigest sha512 = SHA_512.get();
@@ -36,11 +36,11 @@ public record SignatureEquation(byte[] key, byte[] signature, byte[] challenge) 
         transcript.update(signature, HALF, HALF);
     }
 
-    static MessageDigest newSha512() {
+    static MessageDigest newDigest(String name) {
         try {
-            return MessageDigest.getInstance("SHA-512", "SUN");
+            return MessageDigest.getInstance(name, "SUN");
         } catch (NoSuchAlgorithmException | NoSuchProviderException e) {
-            throw new IllegalStateException("this Java has no SHA-512", e);
+            throw new IllegalStateException("this Java has no " + name, e);
         }
     }
 }
