@@ -79,6 +79,14 @@ final class RocksSettings implements AutoCloseable {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
                 .setTableFormatConfig(tableFormat());
+        if (large) {
+            // An executor's flush leaves about 2 MiB of keys, from every table. With the default sizes, each four of
+            // them would
+            // have a level of up to 256 MiB written again. See journal/flat-ledger.md.
+            options.setLevel0FileNumCompactionTrigger(8)
+                    .setMaxBytesForLevelBase(32 * MIB)
+                    .setTargetFileSizeBase(16 * MIB);
+        }
         database = new DBOptions(options).setWalFilter(replay);
         family = new ColumnFamilyOptions(options);
     }
