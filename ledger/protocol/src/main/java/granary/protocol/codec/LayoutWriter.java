@@ -1,6 +1,8 @@
 package granary.protocol.codec;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -13,19 +15,25 @@ public final class LayoutWriter {
     /** Room for what follows a large field, such as a piece's path, which would otherwise double the buffer. */
     private static final int TRAILER_BYTES = 256;
 
-    private ByteBuffer buffer;
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] buffer;
+    private int position;
 
     public LayoutWriter() {
         this(128);
     }
 
     public LayoutWriter(int expectedBytes) {
-        buffer = ByteBuffer.allocate(expectedBytes);
+        buffer = new byte[expectedBytes];
     }
 
     public LayoutWriter u8(int value) {
         MalformedException.require(value >>> 8 == 0, "a number does not fit in one byte");
-        room(1).put((byte) value);
+        int at = take(Byte.BYTES);
+        buffer[at] = (byte) value;
         return this;
     }
 
@@ -35,22 +43,26 @@ public final class LayoutWriter {
 
     public LayoutWriter u16(int value) {
         MalformedException.require(value >>> 16 == 0, "a number does not fit in two bytes");
-        room(2).putShort((short) value);
+        int at = take(Short.BYTES);
+        SHORTS.set(buffer, at, (short) value);
         return this;
     }
 
     public LayoutWriter i32(int value) {
-        room(4).putInt(value);
+        int at = take(Integer.BYTES);
+        INTS.set(buffer, at, value);
         return this;
     }
 
     public LayoutWriter i64(long value) {
-        room(8).putLong(value);
+        int at = take(Long.BYTES);
+        LONGS.set(buffer, at, value);
         return this;
     }
 
     public LayoutWriter raw(byte[] bytes) {
-        room(bytes.length).put(bytes);
+        int at = take(bytes.length);
+        System.arraycopy(bytes, 0, buffer, at, bytes.length);
         return this;
     }
 
@@ -76,15 +88,22 @@ public final class LayoutWriter {
         return this;
     }
 
+    /** A buffer that is exactly full is returned as it is, since any further write would replace it. */
     public byte[] toArray() {
-        return Arrays.copyOf(buffer.array(), buffer.position());
+        return position == buffer.length ? buffer : Arrays.copyOf(buffer, position);
     }
 
-    private ByteBuffer room(int bytes) {
-        if (buffer.remaining() < bytes) {
-            int capacity = Math.max(2 * buffer.capacity(), buffer.position() + bytes + TRAILER_BYTES);
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+    /** Returns where the next so many bytes go. It may replace the buffer. */
+    private int take(int bytes) {
+        if (buffer.length - position < bytes) {
+            grow(bytes);
         }
-        return buffer;
+        int at = position;
+        position += bytes;
+        return at;
+    }
+
+    private void grow(int bytes) {
+        buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, position + bytes + TRAILER_BYTES));
     }
 }
