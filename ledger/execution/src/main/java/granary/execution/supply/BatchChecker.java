@@ -8,9 +8,11 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Workers;
+import granary.protocol.verify.BatchVerdict;
 import granary.protocol.verify.BatchVerdict.ProvenVoid;
 import granary.protocol.verify.BatchVerdict.SoundBatch;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
@@ -31,14 +33,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes and checks batches in tasks. Ordered batches always go first, and those that are only forwarded never take more
- * than half of the tasks. Thin batches share a task, because handing one over costs about as much as checking it.
+ * than half of the tasks. Batches share a task, because a signature costs a quarter less among 1,300 than among 450, and half
+ * as much as among 90. A forwarded batch therefore waits for company, but only while another task of its kind is running.
  */
 final class BatchChecker {
     /** The tasks that may check batches at once. */
     private static final int MAX_TASKS = 8;
 
     /** A task takes no further batch once it has this much. */
-    private static final int TASK_WEIGHT = 16 * BatchHeader.MIN_WEIGHT;
+    private static final int TASK_WEIGHT = BatchHeader.MAX_WEIGHT;
+
+    /** The most batches in one task. */
+    private static final int TASK_BATCHES = 16;
 
     /** A batch whose header and pieces have been verified. */
     record Ordered(BatchDelivery delivery, SignedHeader signed, List<Verified<Piece>> pieces) {}
@@ -63,6 +69,7 @@ final class BatchChecker {
     private final Deque<Ordered> ordered = new ArrayDeque<>();
     private final LinkedHashMap<Hash, Unordered> unordered = new LinkedHashMap<>();
     private int tasks;
+    private int unorderedTasks;
 
     BatchChecker(Verifier verifier, Workers workers, Consumer<List<Checked>> done) {
         this.verifier = verifier;
@@ -95,26 +102,40 @@ final class BatchChecker {
     void dispatch() {
         while (tasks < MAX_TASKS && !ordered.isEmpty()) {
             var group = new ArrayList<Ordered>();
-            for (int weight = 0; weight < TASK_WEIGHT && !ordered.isEmpty(); ) {
+            for (int weight = 0; !fillsTask(group.size(), weight) && !ordered.isEmpty(); ) {
                 group.add(ordered.remove());
                 weight += group.getLast().signed.header().weight();
             }
-            run(() -> group.stream().map(this::check).toList());
+            run(() -> check(group), () -> {});
         }
-        while (tasks < MAX_TASKS / 2 && !unordered.isEmpty()) {
+        while (tasks < MAX_TASKS / 2 && !unordered.isEmpty() && (unorderedTasks == 0 || unorderedFillTask())) {
             var group = new ArrayList<Unordered>();
-            for (int weight = 0; weight < TASK_WEIGHT && !unordered.isEmpty(); ) {
+            for (int weight = 0; !fillsTask(group.size(), weight) && !unordered.isEmpty(); ) {
                 group.add(unordered.pollFirstEntry().getValue());
                 weight += group.getLast().signed.header().weight();
             }
-            run(() -> checkUnordered(group));
+            unorderedTasks++;
+            run(() -> checkUnordered(group), () -> unorderedTasks--);
         }
     }
 
-    private void run(Supplier<List<Checked>> task) {
+    private boolean unorderedFillTask() {
+        int weight = unordered.values().stream()
+                .limit(TASK_BATCHES)
+                .mapToInt(batch -> batch.signed.header().weight())
+                .sum();
+        return fillsTask(unordered.size(), weight);
+    }
+
+    private static boolean fillsTask(int batches, int weight) {
+        return batches >= TASK_BATCHES || weight >= TASK_WEIGHT;
+    }
+
+    private void run(Supplier<List<Checked>> task, Runnable ended) {
         tasks++;
         workers.run(task, verdicts -> {
             tasks--;
+            ended.run();
             done.accept(verdicts);
             dispatch();
         });
@@ -125,16 +146,22 @@ final class BatchChecker {
     private List<Checked> checkUnordered(List<Unordered> group) {
         List<Verdict<SignedHeader>> headers =
                 verifier.storage().headers(group.stream().map(Unordered::signed).toList());
-        return IntStream.range(0, group.size())
-                .mapToObj(i -> check(group.get(i), headers.get(i)))
-                .toList();
+        var verdicts = new ArrayList<Checked>();
+        var genuine = new ArrayList<Ordered>();
+        for (int i = 0; i < group.size(); i++) {
+            checkPieces(group.get(i), headers.get(i), genuine::add, verdicts::add);
+        }
+        verdicts.addAll(check(genuine));
+        return verdicts;
     }
 
-    private Checked check(Unordered batch, Verdict<SignedHeader> header) {
+    private void checkPieces(
+            Unordered batch, Verdict<SignedHeader> header, Consumer<Ordered> genuine, Consumer<Misforwarded> forged) {
         var liars = new TreeMap<NodeId, Fault>();
         if (header instanceof Rejected<SignedHeader>(Fault fault)) {
             liars.put(batch.headerSender, fault);
-            return new Misforwarded(batch.delivery, liars, batch.pieces);
+            forged.accept(new Misforwarded(batch.delivery, liars, batch.pieces));
+            return;
         }
         var verified = new ArrayList<Verified<Piece>>();
         var sound = new TreeMap<NodeId, Piece>();
@@ -148,14 +175,26 @@ final class BatchChecker {
             }
         }
         verified.sort(Comparator.comparingInt(piece -> piece.value().index()));
-        return liars.isEmpty()
-                ? check(new Ordered(batch.delivery, batch.signed, verified))
-                : new Misforwarded(batch.delivery, liars, sound);
+        if (liars.isEmpty()) {
+            genuine.accept(new Ordered(batch.delivery, batch.signed, verified));
+        } else {
+            forged.accept(new Misforwarded(batch.delivery, liars, sound));
+        }
     }
 
-    private Checked check(Ordered batch) {
-        var packing = PackedTransactions.packing(batch.signed.header().length());
-        return switch (verifier.batchOrEvidence(batch.signed, batch.pieces, packing)) {
+    private List<Checked> check(List<Ordered> group) {
+        List<BatchVerdict<PackedTransactions>> verdicts = verifier.batchesOrEvidence(
+                group.stream()
+                        .map(batch -> new FetchedBatch(batch.signed, batch.pieces))
+                        .toList(),
+                header -> PackedTransactions.packing(header.length()));
+        return IntStream.range(0, group.size())
+                .mapToObj(i -> checked(group.get(i), verdicts.get(i)))
+                .toList();
+    }
+
+    private static Checked checked(Ordered batch, BatchVerdict<PackedTransactions> verdict) {
+        return switch (verdict) {
             case SoundBatch<PackedTransactions>(var transactions) -> new Sound(batch.delivery, transactions);
             case ProvenVoid<PackedTransactions>(var fault, var evidence) -> new Voided(batch.delivery, fault, evidence);
         };

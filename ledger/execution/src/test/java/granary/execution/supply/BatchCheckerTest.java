@@ -11,6 +11,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Workers;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ class BatchCheckerTest implements Workers {
     private final BatchChecker checker =
             new BatchChecker(new Verifier(new Fixture(List.of(0L)).genesis, Ed25519.SCHEME), this, _ -> {});
     private int begun;
+    private int added;
 
     @Test
     void anOrderedBatchBeginsAtOnceBehindAnyNumberOfUnorderedOnes() {
@@ -42,6 +44,17 @@ class BatchCheckerTest implements Workers {
         assertThat(begun).isEqualTo(1);
     }
 
+    @Test
+    void forwardedBatchesWaitForCompanyOnlyBehindARunningTask() {
+        var begunAfterEach = new ArrayList<Integer>();
+        for (int batch = 0; batch < 5; batch++) {
+            addUnordered(1, BatchHeader.MAX_WEIGHT / 4);
+            begunAfterEach.add(begun);
+        }
+
+        assertThat(begunAfterEach).containsExactly(1, 1, 1, 1, 2);
+    }
+
     @Override
     public <T> void run(Supplier<T> task, Consumer<T> done) {
         begun++;
@@ -54,7 +67,7 @@ class BatchCheckerTest implements Workers {
 
     private void addUnordered(int batches, int work) {
         for (int batch = 1; batch <= batches; batch++) {
-            var delivery = new BatchDelivery(new Hash(batch, 0, 0, 0));
+            var delivery = new BatchDelivery(new Hash(++added, 0, 0, 0));
             checker.add(new BatchChecker.Unordered(delivery, signed(work), NodeId.storage(0), new TreeMap<>()));
         }
         checker.dispatch();

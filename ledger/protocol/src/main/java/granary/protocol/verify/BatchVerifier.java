@@ -6,22 +6,17 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.Hash;
-import granary.protocol.crypto.MerkleJoinCache;
-import granary.protocol.crypto.PublicKey;
-import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.Signable;
-import granary.protocol.keys.Claim;
-import granary.protocol.transaction.Authorisation;
+import granary.protocol.genesis.Principal;
 import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collector;
@@ -30,21 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks transactions, pieces and whole batches. Every verdict depends on the bytes and on genesis alone. */
 public final class BatchVerifier {
-    private static final int RECENT_SLOTS = 256;
 
     private final Epoch epoch;
     private final SignatureScheme scheme;
     private final BatchCode code;
 
     /**
-     * A signature claim before its message is encoded. Transactions that share one lie close together, so it is encoded
-     * once.
+     * The lanes that have put a false signature in a batch. Theirs are checked alone from then on, so each can spoil only the
+     * joint checks that are under way. This set changes what checking costs, never a verdict.
      */
-    private record Authority(Signable statement, PublicKey key, Signature signature) {
-        SignatureClaim claimIn(Epoch epoch) {
-            return new SignatureClaim(key, Bytes.wrap(epoch.bytesToSign(statement)), signature);
-        }
-    }
+    private final Set<Principal> forgers = ConcurrentHashMap.newKeySet();
 
     BatchVerifier(Epoch epoch, SignatureScheme scheme, BatchCode code) {
         this.epoch = epoch;
@@ -62,7 +52,7 @@ public final class BatchVerifier {
      */
     public List<Verdict<Transaction>> transactions(List<Bytes> submitted) {
         List<Verdict<Transaction>> parsed =
-                submitted.stream().map(BatchVerifier::parse).toList();
+                submitted.stream().map(BatchVerifier::parseOne).toList();
         var wellFormed = new ArrayList<Transaction>();
         for (Verdict<Transaction> verdict : parsed) {
             if (verdict instanceof Verified<Transaction> transaction) {
@@ -99,33 +89,73 @@ public final class BatchVerifier {
      */
     public <A, R> Verdict<R> batch(
             BatchHeader header, List<Verified<Piece>> pieces, Collector<Transaction, A, R> collector) {
+        return signatures(List.of(parse(header, pieces, collector))).getFirst();
+    }
+
+    /** Does the first half of what {@link #batch} does. The caller has verified that the header is its disperser's. */
+    public <A, R> ParsedBatch<R> parse(
+            BatchHeader header, List<Verified<Piece>> pieces, Collector<Transaction, A, R> collector) {
         Optional<Bytes> batch =
                 code.decode(header, pieces.stream().map(Verified::value).toList());
         if (batch.isEmpty()) {
-            return new Rejected<>(Fault.BAD_CODING);
+            return ParsedBatch.rejected(header.disperser(), Fault.BAD_CODING);
         }
-        try {
-            A collected = collector.supplier().get();
-            BiConsumer<A, Transaction> keep = collector.accumulator();
-            int[] work = {0};
-            var claims = new ArrayList<SignatureClaim>();
-            Fault fault = collectClaims(BatchBytes.parseEach(batch.get().array()), claims, transaction -> {
-                MalformedException.require(
-                        header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
-                work[0] += BatchBytes.workOf(transaction);
-                keep.accept(collected, transaction);
-            });
-            if (fault == null) {
-                // A lane pays only for the work that its header declares, so that is compared before any is done.
-                fault = work[0] == header.work() ? faultInClaims(claims) : Fault.FALSE_WORK;
-            }
-            return Verified.unless(fault, collector.finisher().apply(collected));
-        } catch (MalformedException e) {
-            return new Rejected<>(Fault.MALFORMED);
-        }
+        A collected = collector.supplier().get();
+        BiConsumer<A, Transaction> keep = collector.accumulator();
+        var claims = new ClaimCollector(epoch);
+        Fault fault = faultInForm(header, batch.get(), claims, transaction -> keep.accept(collected, transaction));
+        return fault == null
+                ? new ParsedBatch<>(
+                        header.disperser(),
+                        claims.claims(),
+                        new Verified<>(collector.finisher().apply(collected)))
+                : ParsedBatch.rejected(header.disperser(), fault);
     }
 
-    private static Verdict<Transaction> parse(Bytes bytes) {
+    /** Returns the verdict on each batch, in order. It is the same whichever others it is checked with, and cheaper with more. */
+    public <R> List<Verdict<R>> signatures(List<ParsedBatch<R>> batches) {
+        List<ParsedBatch<R>> joined = batches.stream()
+                .filter(batch -> !forgers.contains(batch.disperser))
+                .toList();
+        var claims = new ArrayList<SignatureClaim>();
+        joined.forEach(batch -> claims.addAll(batch.claims));
+        List<ParsedBatch<R>> signed = joined.size() > 1 && scheme.verifyAll(claims) ? joined : List.of();
+        return batches.stream()
+                .map(batch -> signed.contains(batch) ? batch.ifSigned : alone(batch))
+                .toList();
+    }
+
+    private <R> Verdict<R> alone(ParsedBatch<R> batch) {
+        if (batch.claims.isEmpty() || scheme.verifyAll(batch.claims)) {
+            return batch.ifSigned;
+        }
+        forgers.add(batch.disperser);
+        return new Rejected<>(Fault.BAD_SIGNATURE);
+    }
+
+    private static @Nullable Fault faultInForm(
+            BatchHeader header, Bytes batch, ClaimCollector claims, Consumer<Transaction> keep) {
+        int work = 0;
+        try {
+            for (Iterator<Transaction> each = BatchBytes.parseEach(batch.array()); each.hasNext(); ) {
+                Transaction transaction = each.next();
+                MalformedException.require(
+                        header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
+                work += BatchBytes.workOf(transaction);
+                keep.accept(transaction);
+                Fault fault = claims.add(transaction);
+                if (fault != null) {
+                    return fault;
+                }
+            }
+        } catch (MalformedException e) {
+            return Fault.MALFORMED;
+        }
+        // A lane pays only for the work that its header declares, so that is compared before any is done.
+        return work == header.work() ? null : Fault.FALSE_WORK;
+    }
+
+    private static Verdict<Transaction> parseOne(Bytes bytes) {
         if (bytes.length() > Transaction.MAX_BYTES) {
             return new Rejected<>(Fault.OVERSIZED);
         }
@@ -137,60 +167,13 @@ public final class BatchVerifier {
     }
 
     private @Nullable Fault faultIn(List<Transaction> transactions) {
-        var claims = new ArrayList<SignatureClaim>();
-        Fault fault = collectClaims(transactions.iterator(), claims, _ -> {});
-        return fault == null ? faultInClaims(claims) : fault;
-    }
-
-    private @Nullable Fault faultInClaims(List<SignatureClaim> claims) {
-        return scheme.verifyAll(claims) ? null : Fault.BAD_SIGNATURE;
-    }
-
-    /**
-     * A shared signature is checked once. Claims are the same only if key, root and signature bytes all are: otherwise
-     * a forged signature would pass wherever a true one for the same root had gone before. Signatures that collide in a
-     * cache slot may be checked again, which costs no more than a signature on each transaction would.
-     */
-    private @Nullable Fault collectClaims(
-            Iterator<Transaction> transactions, List<SignatureClaim> claims, Consumer<Transaction> seen) {
-        int networkTag = TransactionBody.networkTag(epoch);
-        var joins = new MerkleJoinCache();
-        var recent = new Authority[RECENT_SLOTS];
-        while (transactions.hasNext()) {
-            Transaction transaction = transactions.next();
-            seen.accept(transaction);
-            TransactionBody body = transaction.body();
-            if (body.networkTag() != networkTag) {
-                return Fault.WRONG_NETWORK;
-            }
-            Hash bodyHash = transaction.key().bodyHash();
-            for (int i = 0; i < body.signers().size(); i++) {
-                Authorisation authorisation = transaction.authorisations().get(i);
-                Signable statement = authorisation.statementFor(bodyHash, joins);
-                if (statement == null) {
-                    return Fault.BAD_SIGNATURE;
-                }
-                addUnlessRecent(
-                        new Authority(statement, body.signers().get(i), authorisation.signature()), recent, claims);
-            }
-            Claim onKeys = body.claim();
-            Authorisation ofClaim = transaction.claimAuthorisation();
-            if (onKeys != null && ofClaim != null) {
-                Signable statement = ofClaim.claimStatementFor(bodyHash, joins);
-                if (statement == null) {
-                    return Fault.BAD_SIGNATURE;
-                }
-                addUnlessRecent(new Authority(statement, onKeys.memberKey(), ofClaim.signature()), recent, claims);
+        var claims = new ClaimCollector(epoch);
+        for (Transaction transaction : transactions) {
+            Fault fault = claims.add(transaction);
+            if (fault != null) {
+                return fault;
             }
         }
-        return null;
-    }
-
-    private void addUnlessRecent(Authority authority, Authority[] recent, List<SignatureClaim> claims) {
-        int slot = authority.signature().bytes()[0] & (RECENT_SLOTS - 1);
-        if (!authority.equals(recent[slot])) {
-            claims.add(authority.claimIn(epoch));
-            recent[slot] = authority;
-        }
+        return scheme.verifyAll(claims.claims()) ? null : Fault.BAD_SIGNATURE;
     }
 }

@@ -2,16 +2,20 @@ package granary.protocol.verify;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Transaction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collector;
+import java.util.stream.IntStream;
 
 /** The entry point to all verification for one network, with one verifier for each kind of signed data or proof. */
 public final class Verifier {
@@ -111,7 +115,27 @@ public final class Verifier {
      */
     public <A, R> BatchVerdict<R> batchOrEvidence(
             SignedHeader signed, List<Verified<Piece>> pieces, Collector<Transaction, A, R> collector) {
-        return switch (batches.batch(signed.header(), pieces, collector)) {
+        return batchesOrEvidence(List.of(new FetchedBatch(signed, pieces)), _ -> collector)
+                .getFirst();
+    }
+
+    /** Gives each batch the verdict that {@link #batchOrEvidence} would, and checks all their signatures together. */
+    public <R> List<BatchVerdict<R>> batchesOrEvidence(
+            List<FetchedBatch> fetched, Function<BatchHeader, Collector<Transaction, ?, R>> collectors) {
+        var parsed = new ArrayList<ParsedBatch<R>>();
+        for (FetchedBatch batch : fetched) {
+            BatchHeader header = batch.signed().header();
+            parsed.add(batches.parse(header, batch.pieces(), collectors.apply(header)));
+        }
+        List<Verdict<R>> verdicts = batches.signatures(parsed);
+        return IntStream.range(0, fetched.size())
+                .mapToObj(i ->
+                        withEvidence(fetched.get(i).signed(), fetched.get(i).pieces(), verdicts.get(i)))
+                .toList();
+    }
+
+    private <R> BatchVerdict<R> withEvidence(SignedHeader signed, List<Verified<Piece>> pieces, Verdict<R> verdict) {
+        return switch (verdict) {
             case Verified<R> sound -> new BatchVerdict.SoundBatch<>(sound.value());
             case Rejected<R>(Fault fault) -> {
                 var evidence = new Evidence.VoidBatch(

@@ -16,6 +16,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -82,6 +83,38 @@ class CostOfVoidBatchTest {
                 .isEqualTo(signed.header().weight() + 1);
         assertThat(Samples.VERIFIER.evidence(verdict.evidence().value()).holds())
                 .isTrue();
+    }
+
+    @Test
+    void aForgeryVoidsOnlyItsOwnBatchAndItsLaneSpoilsOnlyOneJointCheck() {
+        byte[] forged = signedByAll(1).array().clone();
+        forged[forged.length - Authorisation.encodedBytes(0, 1)] ^= 1;
+        var scheme = new CountingScheme();
+        BatchVerifier batches = new Verifier(GENESIS, scheme).batches();
+        List<Bytes> byLane = List.of(signedByAll(0), Bytes.wrap(forged), signedByAll(2));
+        List<ParsedBatch<Long>> parsed = IntStream.range(0, byLane.size())
+                .mapToObj(lane -> parse(batches, lane, byLane.get(lane)))
+                .toList();
+
+        List<Verdict<Long>> first = batches.signatures(parsed);
+        scheme.checks = 0;
+        List<Verdict<Long>> second = batches.signatures(parsed);
+
+        assertThat(List.of(first, second)).allSatisfy(verdicts -> {
+            assertThat(verdicts).map(Verdict::holds).containsExactly(true, false, true);
+            assertThat(verdicts.get(1)).isEqualTo(new Rejected<>(Fault.BAD_SIGNATURE));
+        });
+        assertThat(scheme.checks).isEqualTo(byLane.size() * SIGNERS.size());
+    }
+
+    private static ParsedBatch<Long> parse(BatchVerifier batches, int lane, Bytes transaction) {
+        BatchCode.Coded coded = Samples.code(List.of(transaction));
+        var header = new BatchHeader(NodeId.storage(lane), coded.batch().length(), SIGNERS.size(), coded.root(), 0, 0);
+        List<Verified<Piece>> pieces = coded.pieces().stream()
+                .limit(GENESIS.piecesNeeded())
+                .map(piece -> batches.piece(header, piece).orThrow())
+                .toList();
+        return batches.parse(header, pieces, Collectors.counting());
     }
 
     private static void assertCheckedWithinItsWeight(int transactions, boolean sound) {
