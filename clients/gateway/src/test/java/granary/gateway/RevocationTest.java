@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.keys.PaymentSecret;
 import granary.gateway.access.Permission;
+import granary.gateway.access.Revocations;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.keys.PaymentKey;
 import granary.runtime.disk.Folders;
@@ -97,7 +98,7 @@ class RevocationTest extends SilentLedgerFixture {
     @Test
     void aGatewayThatMayHaveMissedARevocationServesOnlyItsMonitor() {
         String token = create("reader");
-        ledger.lag = Duration.ofSeconds(16);
+        ledger.lag = Revocations.MAX_AGE.plusSeconds(1);
 
         await(() -> code(send(request("/v1/genesis").header("Authorization", "Bearer " + token)))
                 .equals("unanswered"));
@@ -106,6 +107,16 @@ class RevocationTest extends SilentLedgerFixture {
                 .isEqualTo(200);
 
         ledger.lag = Duration.ZERO;
+        assertThat(isLetIn(token)).isTrue();
+    }
+
+    /** B783. */
+    @Test
+    void aTokenIsServedOverTheSlowestLinksThatCarryReads() throws IOException {
+        String token = create("reader");
+        ledger.lag = Duration.ofSeconds(30);
+        restartWith("");
+
         assertThat(isLetIn(token)).isTrue();
     }
 

@@ -10,7 +10,6 @@ import granary.protocol.keys.PaymentKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Tokens are named by their hashes. This class is thread-safe.
  */
 public final class Revocations implements RevokedTokens {
-    /** A gateway serves tokens only while its view of the log is dated within this of its clock. */
-    public static final Duration MAX_AGE = Duration.ofSeconds(15);
-
-    /** The first views after a halt are still old. Under a wrong clock all are, and the caller should soon hear that. */
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-    private static final Duration PAUSE = Duration.ofMillis(50);
+    /**
+     * A gateway serves tokens only while its view of the log is dated within this of its clock. A view may be 30 s old
+     * on arrival and is used for 10 s, so links that are fast enough for a payment are fast enough for its token.
+     */
+    public static final Duration MAX_AGE = Duration.ofSeconds(40);
 
     private final PaymentKeys log;
     private final PaymentSecret secret;
@@ -60,15 +57,10 @@ public final class Revocations implements RevokedTokens {
     @Override
     public boolean isRevoked(String sha256, Supplier<Duration> timeLeft) {
         KeyView view = newest();
-        Supplier<Duration> patience = PaymentKeys.within(PATIENCE);
-        while (view == null
-                || (!isRecent(view)
-                        && patience.get().isPositive()
-                        && timeLeft.get().isPositive())) {
-            if (view != null) {
-                LockSupport.parkNanos(PAUSE.toNanos());
-            }
+        if (view == null) {
             view = log.view(timeLeft);
+        } else if (!isRecent(view)) {
+            view = nextOr(view, timeLeft);
         }
         if (!isRecent(view)) {
             throw new TradeException(TradeException.Reason.UNANSWERED, explainAge(view));
@@ -85,6 +77,14 @@ public final class Revocations implements RevokedTokens {
         return ("the ledger's time is %+d s from the gateway's clock, so it cannot tell whether a token has been"
                         + " revoked. The ledger has halted, or that clock is wrong")
                 .formatted((view.timeMillis() - System.currentTimeMillis()) / 1000);
+    }
+
+    private KeyView nextOr(KeyView old, Supplier<Duration> timeLeft) {
+        try {
+            return log.view(timeLeft);
+        } catch (TradeException _) {
+            return old;
+        }
     }
 
     private @Nullable KeyView newest() {

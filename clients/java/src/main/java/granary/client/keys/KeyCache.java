@@ -30,7 +30,9 @@ final class KeyCache implements AutoCloseable {
         store = new CacheStore(folder);
         try {
             byte[] stored = store.get(CURSOR.array());
-            cursor = stored == null ? KeyCursor.START : LayoutReader.decode(stored, KeyCursor::read);
+            cursor = stored == null
+                    ? KeyCursor.unproven(0)
+                    : KeyCursor.unproven(LayoutReader.decode(stored, LayoutReader::i64));
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -48,6 +50,10 @@ final class KeyCache implements AutoCloseable {
             failure = e;
             throw e;
         }
+    }
+
+    boolean has(KeyUse use) {
+        return find(use.keys().getFirst()).equals(Optional.of(use));
     }
 
     /** Throws what a look-up has failed with, if any has. */
@@ -74,7 +80,8 @@ final class KeyCache implements AutoCloseable {
 
     /** All that the new cursor covers must have been added. */
     void advance(KeyCursor next) {
-        store.put(List.of(new Disk.Entry(CURSOR, Bytes.wrap(next.encode()))));
+        store.put(List.of(new Disk.Entry(
+                CURSOR, Bytes.wrap(new LayoutWriter(8).i64(next.size()).toArray()))));
         cursor = next;
     }
 

@@ -186,7 +186,11 @@ final class KeyLogFollower implements AutoCloseable {
     }
 
     private void step(KeyCache cache) throws InterruptedException {
-        KeyLogReading first = nextPage(cache.cursor().size());
+        KeyLogReading first = nextPage(cache.cursor().next());
+        if (cache.cursor().next() < cache.cursor().size()
+                && first.uses().stream().limit(1).noneMatch(cache::has)) {
+            throw new IllegalStateException("it was read from another copy of this ledger");
+        }
         long provenNanos = System.nanoTime();
         size = Math.max(size, first.size());
         cache.add(first.uses());

@@ -95,7 +95,25 @@ class PaymentKeysTest {
             assertThat(keys(0, 30_010)).allMatch(key -> view.find(key).isPresent());
             assertThat(payer.progress()).isEqualTo(new KeyProgress(true, false, 30_010, 30_010));
         }
-        assertThat(ledger.askedFrom()).containsOnlyOnce(30_000L).isSubsetOf(30_000L, 30_010L);
+        assertThat(ledger.askedFrom()).containsOnlyOnce(29_999L).isSubsetOf(29_999L, 30_010L);
+    }
+
+    /** B850. */
+    @Test
+    void aCacheFromAnotherCopyOfTheLedgerHidesNoKeyAndInventsNone() {
+        var rehearsal = new FakeKeyLedger();
+        rehearsal.fill(keys(0, 10));
+        try (var payer = PaymentKeys.open(folder.resolve("cache"), rehearsal, CLAIMANT)) {
+            payer.view(patience());
+        }
+        ledger.fill(keys(10, 30));
+
+        try (var payer = open("cache")) {
+            KeyView view = payer.view(patience());
+
+            assertThat(keys(0, 10)).noneMatch(key -> view.find(key).isPresent());
+            assertThat(keys(10, 30)).allMatch(key -> view.find(key).isPresent());
+        }
     }
 
     @Test

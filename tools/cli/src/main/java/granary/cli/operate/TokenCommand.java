@@ -165,7 +165,7 @@ final class TokenCommand extends BaseCommand {
     @Command(
             name = "revoke",
             description =
-                    "End a token at all the member's gateways, which takes 15 s. What it has had signed may still run.")
+                    "End a token at all the member's gateways, which takes 40 s. What it has had signed may still run.")
     static final class RevokeToken extends BaseCommand implements Callable<Integer> {
 
         @Parameters(paramLabel = "NAME", description = "The token's name.")
