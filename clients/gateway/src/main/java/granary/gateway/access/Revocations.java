@@ -10,6 +10,7 @@ import granary.protocol.keys.PaymentKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,11 @@ public final class Revocations implements RevokedTokens {
      * on arrival and is used for 10 s, so links that are fast enough for a payment are fast enough for its token.
      */
     public static final Duration MAX_AGE = Duration.ofSeconds(40);
+
+    /** The first views after a halt are still old. Under a wrong clock all are, and the caller should soon hear that. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final PaymentKeys log;
     private final PaymentSecret secret;
@@ -59,7 +65,10 @@ public final class Revocations implements RevokedTokens {
         KeyView view = newest();
         if (view == null) {
             view = log.view(timeLeft);
-        } else if (!isRecent(view)) {
+        }
+        Supplier<Duration> patience = PaymentKeys.within(PATIENCE);
+        while (!isRecent(view) && patience.get().isPositive() && timeLeft.get().isPositive()) {
+            LockSupport.parkNanos(PAUSE.toNanos());
             view = nextOr(view, timeLeft);
         }
         if (!isRecent(view)) {
