@@ -4,14 +4,13 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
-import granary.runtime.disk.Folders;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
@@ -50,13 +49,9 @@ public final class KeyFiles {
 
         /** The file appears whole or not at all, and never overwrites another. */
         public StoredKey writeTo(Path file) {
-            write(file, text, partial -> Files.createLink(file, partial));
+            create(file, text);
             return key;
         }
-    }
-
-    private interface Placing {
-        void place(Path partial) throws IOException;
     }
 
     private KeyFiles() {}
@@ -128,10 +123,7 @@ public final class KeyFiles {
         }
         try {
             Path real = file.toRealPath();
-            write(
-                    real,
-                    encrypted(plainSeed(file, blocksIn(KeyFile.privateText(file))), passphrase),
-                    partial -> Files.move(partial, real, StandardCopyOption.ATOMIC_MOVE));
+            AtomicFile.write(real, encrypted(plainSeed(file, blocksIn(KeyFile.privateText(file))), passphrase));
         } catch (IOException e) {
             throw new SetupException("cannot encrypt " + file + ": " + e, e);
         }
@@ -184,19 +176,9 @@ public final class KeyFiles {
         return new SetupException(file + " exists already, and a key is never overwritten");
     }
 
-    private static void write(Path file, String text, Placing placing) {
-        Path folder = file.toAbsolutePath().resolveSibling(".");
+    private static void create(Path file, String text) {
         try {
-            // Only its owner can read a temporary file.
-            Path partial = Files.createTempFile(folder, "key", ".partial");
-            try {
-                Files.writeString(partial, text);
-                Folders.sync(partial);
-                placing.place(partial);
-            } finally {
-                Files.deleteIfExists(partial);
-            }
-            Folders.sync(folder);
+            AtomicFile.create(file, text);
         } catch (FileAlreadyExistsException _) {
             throw existsAlready(file);
         } catch (IOException e) {

@@ -66,7 +66,7 @@ class KeyFilesTest {
         StoredKey locked = KeyFiles.read(file, secret("wrong", "not the passphrase"));
 
         assertThat(file).content().doesNotContain(plain);
-        assertThat(dir).isDirectoryNotContaining("glob:**.partial");
+        assertThat(dir).isDirectoryNotContaining("glob:**.writing*");
         assertThat(locked.publicKey()).isEqualTo(key);
         assertThatThrownBy(locked::check)
                 .isInstanceOf(KeyLockedException.class)

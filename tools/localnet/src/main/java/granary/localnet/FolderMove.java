@@ -8,13 +8,13 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
 import granary.runtime.NodeFiles;
+import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
-import granary.runtime.disk.Folders;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,10 +92,7 @@ record FolderMove(NetworkFolder folder) {
                 + "\n";
     }
 
-    private void replace(Path file, String text) throws IOException {
-        Path partial = file.resolveSibling(file.getFileName() + ".partial");
-        Folders.sync(Files.writeString(partial, text));
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-        Folders.sync(folder.dir());
+    private static void replace(Path file, String text) throws IOException {
+        AtomicFile.publish(file, text.getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -2,11 +2,11 @@ package granary.gateway.access;
 
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 
 /**
@@ -38,12 +38,8 @@ public final class OperatorToken {
     }
 
     void replace() {
-        Path draft = file.resolveSibling("token.new");
         try {
-            Files.deleteIfExists(draft);
-            KeyFile.create(draft, KeyFile.newSecret());
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-            Folders.sync(file.resolveSibling("."));
+            AtomicFile.write(file, HexFormat.of().formatHex(KeyFile.newSecret()) + "\n");
         } catch (IOException e) {
             throw new SetupException("cannot write " + file + ": " + e, e);
         }

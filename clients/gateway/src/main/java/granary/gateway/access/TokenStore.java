@@ -3,6 +3,7 @@ package granary.gateway.access;
 import granary.protocol.codec.MalformedException;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,8 +11,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.DateTimeException;
@@ -155,23 +154,12 @@ public record TokenStore(Path folder) {
         Path file = fileOf(token.name());
         try {
             Files.createDirectories(folder);
-            Path partial = Files.createTempFile(folder, ".writing", null);
-            try {
-                Files.writeString(
-                        partial,
-                        token.toJson().toPrettyString() + "\n",
-                        StandardOpenOption.WRITE,
-                        StandardOpenOption.SYNC);
-                if (replacing) {
-                    Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-                } else {
-                    // Unlike a move, a link fails atomically if the name is taken.
-                    Files.createLink(file, partial);
-                }
-            } finally {
-                Files.deleteIfExists(partial);
+            String text = token.toJson().toPrettyString() + "\n";
+            if (replacing) {
+                AtomicFile.write(file, text);
+            } else {
+                AtomicFile.create(file, text);
             }
-            Folders.sync(folder);
             Folders.sync(folder.resolve(".."));
         } catch (FileAlreadyExistsException e) {
             throw new SetupException("a token has had the name '" + token.name() + "' already. Choose another", e);

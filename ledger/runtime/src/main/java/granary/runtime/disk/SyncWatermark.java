@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
@@ -80,13 +79,9 @@ final class SyncWatermark implements AutoCloseable {
         Optional<Reading> found = in(folder);
         boolean inherited = found.filter(Reading::inherited).isPresent();
         if (found.filter(Reading::ofThisRocksDb).isEmpty()) {
-            Path draft = folder.resolve(FILE + ".new");
-            Files.write(
-                    draft,
+            AtomicFile.publish(
+                    folder.resolve(FILE),
                     encode(found.map(Reading::commit).orElse(0L), inherited).array());
-            Folders.sync(draft);
-            Files.move(draft, folder.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
-            Folders.sync(folder);
         }
         return new SyncWatermark(folder.resolve(FILE), inherited);
     }

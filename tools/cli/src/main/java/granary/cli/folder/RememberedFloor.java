@@ -1,7 +1,7 @@
 package granary.cli.folder;
 
-import granary.cli.terminal.AtomicFile;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

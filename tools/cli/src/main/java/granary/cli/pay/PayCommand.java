@@ -2,11 +2,11 @@ package granary.cli.pay;
 
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
-import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,6 @@
 package granary.cli.prove;
 
 import granary.cli.folder.LedgerAccess;
-import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
@@ -15,6 +14,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package granary.cli.prove;
 
-import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.file.FileVerdict;
@@ -11,6 +10,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -2,7 +2,6 @@ package granary.cli.prove;
 
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
-import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
@@ -17,6 +16,7 @@ import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;

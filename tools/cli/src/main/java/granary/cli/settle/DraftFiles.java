@@ -1,6 +1,5 @@
 package granary.cli.settle;
 
-import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.trade.Draft;
@@ -9,6 +8,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;

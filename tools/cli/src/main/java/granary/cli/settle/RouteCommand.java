@@ -1,7 +1,6 @@
 package granary.cli.settle;
 
 import granary.cli.folder.ReadOnlyCall;
-import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
@@ -15,6 +14,7 @@ import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
 import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package granary.cli.settle;
 
-import granary.cli.terminal.AtomicFile;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -7,13 +7,12 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.runtime.SetupException;
-import granary.runtime.disk.Folders;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
@@ -61,11 +60,8 @@ final class PublicFiles {
     }
 
     static void write(Path file, byte[] contents) {
-        Path partial = file.toAbsolutePath().resolveSibling(file.getFileName() + ".partial");
         try {
-            Folders.sync(Files.write(partial, contents));
-            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-            Folders.sync(partial.resolveSibling("."));
+            AtomicFile.publish(file, contents);
         } catch (IOException e) {
             throw new SetupException("cannot write " + file + ": " + e, e);
         }

@@ -1,27 +1,49 @@
-package granary.cli.terminal;
+package granary.runtime.disk;
 
 import granary.runtime.SetupException;
-import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads small text files, and writes them atomically, so that none is seen half written even after a power cut. */
 public final class AtomicFile {
     /** This limit is above the largest evidence file, which holds a whole batch. */
     private static final long MAX_BYTES = 16 << 20;
 
+    private static final String PRIVATE = "rw-------";
+
     private AtomicFile() {}
 
+    /** Creates or replaces a file that only its owner can read. */
     public static void write(Path file, String text) throws IOException {
+        place(file, text.getBytes(StandardCharsets.UTF_8), PRIVATE, true);
+    }
+
+    /** As {@link #write}, but throws a {@link java.nio.file.FileAlreadyExistsException} if the name is taken. */
+    public static void create(Path file, String text) throws IOException {
+        place(file, text.getBytes(StandardCharsets.UTF_8), PRIVATE, false);
+    }
+
+    /** Creates or replaces a file that is as open as the umask allows. */
+    public static void publish(Path file, byte[] contents) throws IOException {
+        place(file, contents, "rw-rw-rw-", true);
+    }
+
+    private static void place(Path file, byte[] contents, String mode, boolean replacing) throws IOException {
         Path folder = file.toAbsolutePath().resolveSibling(".");
-        Path partial = Files.createTempFile(folder, ".writing", null);
+        Path partial = Files.createTempFile(
+                folder, ".writing", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
         try {
-            Files.writeString(partial, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(Files.write(partial, contents));
+            if (replacing) {
+                Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            } else {
+                // Unlike a move, a link fails atomically if the name is taken.
+                Files.createLink(file, partial);
+            }
         } finally {
             Files.deleteIfExists(partial);
         }
