@@ -40,8 +40,10 @@ import granary.protocol.port.DiskDamagedException;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
 import granary.runtime.monitor.Release;
+import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -58,8 +60,9 @@ import picocli.CommandLine.UnmatchedArgumentException;
         name = "granary",
         description = "A settlement record in three layers, none of which believes another.",
         synopsisSubcommandLabel = "COMMAND",
-        footer = "%nStart with: granary up",
-        subcommands = {
+        footer = "%nStart with: granary up")
+public final class Granary extends BaseCommand {
+    private static final List<Class<?>> COMMANDS = List.of(
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
@@ -87,9 +90,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AuditCommand.class,
             EvidenceCommand.class,
             CompletionCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Granary extends BaseCommand {
+            CommandLine.HelpCommand.class);
+
+    /** These need every other command, or are added to by an extension. */
+    private static final Set<String> OF_THE_WHOLE = Set.of("help", "completion", "node");
+
     private static final int HELP_COLUMNS = 100;
     private static final int UNDECODED = 0xfffd;
 
@@ -100,7 +105,9 @@ public final class Granary extends BaseCommand {
 
     public static void main(String[] args) {
         try {
-            System.exit(commandLine().execute(args));
+            String name = args.length == 0 ? "" : args[0];
+            Preloading.startFor(name);
+            System.exit(commandLineFor(name).execute(args));
         } catch (Error fault) {
             // The JVM would end with 1, which says that the ledger has refused the payment for good.
             fault.printStackTrace();
@@ -109,10 +116,30 @@ public final class Granary extends BaseCommand {
     }
 
     static CommandLine commandLine() {
-        var commands = new CommandLine(new Granary());
-        commands.getCommandSpec().version(Release.VERSION);
+        CommandLine commands = with(COMMANDS);
         ServiceLoader.load(CommandExtension.class)
                 .forEach(extension -> extension.addTo(commands, Granary::commandLine));
+        return configured(commands);
+    }
+
+    /** Reading the options of all commands takes longer than most commands do, so this reads only the named one's. */
+    static CommandLine commandLineFor(String name) {
+        return COMMANDS.stream()
+                .filter(command -> !OF_THE_WHOLE.contains(name)
+                        && command.getAnnotation(Command.class).name().equals(name))
+                .findFirst()
+                .map(command -> configured(with(List.of(command))))
+                .orElseGet(Granary::commandLine);
+    }
+
+    private static CommandLine with(List<Class<?>> subcommands) {
+        var commands = new CommandLine(new Granary());
+        commands.getCommandSpec().version(Release.VERSION);
+        subcommands.forEach(commands::addSubcommand);
+        return commands;
+    }
+
+    private static CommandLine configured(CommandLine commands) {
         listOptionsAsDeclared(commands);
         return commands.setCaseInsensitiveEnumValuesAllowed(true)
                 // Otherwise a reference that starts with @ would be replaced by the file of that name.
@@ -140,7 +167,11 @@ public final class Granary extends BaseCommand {
                 .ifPresent(common -> common.sending()
                         .earlierTryMayHaveSent(resumables(command)
                                 .anyMatch(it -> it.mayResume(common.dir()) || it.mayResumeUnrecorded(common.dir()))));
-        return truthful(new CommandLine.RunLast().execute(parsed), command);
+        int exitCode = truthful(new CommandLine.RunLast().execute(parsed), command);
+        if (exitCode == ExitCode.DONE && command.userObject() instanceof UpCommand) {
+            CommandTraining.runUnlessCached();
+        }
+        return exitCode;
     }
 
     private static Stream<Resumable> resumables(CommandSpec command) {

@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds the JVM's ahead-of-time cache of the classes that a node uses, once for each build. Nodes then start sooner,
- * and those on one machine share the memory. A JVM that finds the cache missing or stale runs without it.
+ * Builds the JVM's ahead-of-time cache of the classes that a program uses, once for each build. It then starts sooner,
+ * and its processes share the memory. A JVM that finds the cache missing or stale runs without it.
  */
 final class ClassCache {
     private static final Logger LOG = LoggerFactory.getLogger(ClassCache.class);
@@ -21,10 +21,24 @@ final class ClassCache {
 
     private final List<Path> classPath;
     private final Path cache;
+    private final Class<?> training;
+    private final String users;
 
+    /** Makes the nodes' cache. */
     ClassCache(List<Path> classPath) {
+        this(
+                classPath,
+                classPath.getFirst().resolveSibling("nodes-" + Runtime.version() + ".aot"),
+                ClassCacheTraining.class,
+                "nodes");
+    }
+
+    /** The training program gets one argument, a folder to create. */
+    ClassCache(List<Path> classPath, Path cache, Class<?> training, String users) {
         this.classPath = classPath;
-        cache = classPath.getFirst().resolveSibling("nodes-" + Runtime.version() + ".aot");
+        this.cache = cache;
+        this.training = training;
+        this.users = users;
     }
 
     List<String> flags() throws IOException {
@@ -51,7 +65,7 @@ final class ClassCache {
 
     /** A failure leaves an empty file, so that later starts do not try again. */
     private void make(ProcessBuilder java) throws IOException {
-        System.err.println("Preparing the nodes' classes, once for this build");
+        System.err.println("Preparing the " + users + "' classes, once for this build");
         Path folder = Files.createTempDirectory(cache.getParent(), "rehearsal");
         try {
             Path draft = folder.resolve("draft.aot");
@@ -60,11 +74,14 @@ final class ClassCache {
             words.removeIf(word -> word.matches("-XX:(Tier|Compile|CICompiler).*"));
             words.addAll(List.of(
                     "-XX:AOTCacheOutput=" + draft,
-                    ClassCacheTraining.class.getName(),
+                    // Machine code in the cache would tie it to this kind of processor.
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:-AOTAdapterCaching",
+                    training.getName(),
                     folder.resolve("network").toString()));
             if (!succeeds(java.command(words).redirectOutput(ProcessBuilder.Redirect.DISCARD))
                     || Files.notExists(draft)) {
-                LOG.warn("the training run failed, so nodes will start more slowly. Delete {} to try again", cache);
+                LOG.warn("the training run failed, so {} will start more slowly. Delete {} to try again", users, cache);
                 draft = Files.createFile(folder.resolve("empty"));
             }
             Folders.sync(draft);

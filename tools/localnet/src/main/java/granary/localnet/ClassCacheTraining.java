@@ -27,10 +27,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** The training run for the {@link ClassCache}: a small network in one process, which settles some transfers. */
-final class ClassCacheTraining {
+public final class ClassCacheTraining {
     private static final NetworkPlan PLAN =
             new NetworkPlan(NetworkPlan.Size.SMALL, 1000, 1_000_000, NetworkPlan.Signing.SHARED);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -44,21 +45,26 @@ final class ClassCacheTraining {
 
     /** The only argument is an empty folder to work in. */
     public static void main(String[] args) throws IllegalAccessException {
+        twice(Path.of(args[0]), ClassCacheTraining::settleSome);
+    }
+
+    /** Founds a network in the folder, and does the work in each of two lives of its nodes. */
+    public static void twice(Path folder, Consumer<LocalNetwork> work) throws IllegalAccessException {
         // The JVM of 25.0.3 leaves this class out if it finds it unlinked, and then crashes as it assembles the cache.
         MethodHandles.lookup().ensureInitialized(Annotation.class);
-        try (var network = LocalNetwork.create(Path.of(args[0]), PLAN)) {
+        try (var network = LocalNetwork.create(folder, PLAN)) {
             // The second incarnation of each node reads the first one's disk, as after a crash.
-            live(network);
-            live(network);
+            live(network, work);
+            live(network, work);
         }
     }
 
-    private static void live(LocalNetwork network) {
+    private static void live(LocalNetwork network, Consumer<LocalNetwork> work) {
         List<NodeHost> hosts = network.genesis().nodes().stream()
                 .map(node -> start(node, new NetworkFolder(network.dir())))
                 .toList();
         try {
-            settleSome(network);
+            work.accept(network);
         } finally {
             hosts.parallelStream().forEach(NodeHost::close);
         }

@@ -69,6 +69,10 @@ public final class CacheStore implements AutoCloseable {
         T make() throws RocksDBException;
     }
 
+    public static void preload() {
+        // Initialising the class loads the native code.
+    }
+
     /** Opens or creates the store. */
     public CacheStore(Path folder) {
         try {

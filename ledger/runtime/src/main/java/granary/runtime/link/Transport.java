@@ -21,6 +21,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
@@ -39,6 +40,11 @@ public final class Transport {
     private static final int DEAD_AFTER_MILLIS = 1000 * (PROBE_AFTER_SECONDS + PROBES * PROBE_EVERY_SECONDS);
 
     private Transport() {}
+
+    /** Loads the native code for sockets and TLS. */
+    public static void preload() {
+        var _ = OpenSsl.isAvailable();
+    }
 
     public static EventLoopGroup eventLoops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(

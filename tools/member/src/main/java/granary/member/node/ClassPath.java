@@ -22,6 +22,10 @@ public record ClassPath(List<Path> entries) {
             "org/glassfish/jaxb/",
             "org/postgresql/");
 
+    public static ClassPath whole() {
+        return new ClassPath(inherited().toList());
+    }
+
     /** Returns this process's class path without the testbed. */
     public static ClassPath product() {
         return new ClassPath(inherited().filter(entry -> !holds(entry, TESTBED)).toList());
