@@ -1,5 +1,6 @@
 package granary.cli;
 
+import tools.jackson.databind.json.JsonMapper;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.wire.Wire;
@@ -12,12 +13,15 @@ final class Preloading {
     private static final Set<String> CLIENTS =
             Set.of("transfer", "balance", "asset", "account", "hold", "statement", "receipt", "pay", "payment");
 
+    private record Sample(String text, long number) {}
+
     private Preloading() {}
 
     static void startFor(String command) {
         if (CLIENTS.contains(command)) {
             start(() -> Ed25519.SCHEME.signer(new byte[32]).publicKey());
             start(Transport::preload);
+            start(() -> JsonMapper.shared().readValue("{\"text\": \"\", \"number\": 0}", Sample.class));
             start(() -> Wire.decode(Wire.encode(new ChainMessage.TipRequest(0))));
         }
         if (command.startsWith("pay")) {

@@ -112,8 +112,9 @@ final class NativeEd25519 {
             return AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError();
         }
 
+        /** Without the cast, merely linking this class would load the provider, and check its jar's signature. */
         static Provider provider() {
-            return AmazonCorrettoCryptoProvider.INSTANCE;
+            return Provider.class.cast(AmazonCorrettoCryptoProvider.INSTANCE);
         }
     }
 
