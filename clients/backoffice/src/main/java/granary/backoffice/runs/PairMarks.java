@@ -6,7 +6,6 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The marks by which a run shows which payers and payees it pays. Amounts and references are left out, since those are
@@ -17,19 +16,20 @@ import java.util.stream.Stream;
 record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
     /** Takes the pairs that are free, and leaves no trace on the others. */
     void takeFree(List<Payment> payments) {
-        log.mark(payments.stream().map(names::pair), owner());
+        log.mark(pairsOf(payments).stream(), owner());
     }
 
     /** Takes the pairs that are free, and marks the others as shared. */
     void takeOrShare(List<Payment> payments) {
-        takeFree(payments);
+        List<PaymentKey> pairs = pairsOf(payments);
+        log.mark(pairs.stream(), owner());
         KeyView view = log.view();
-        log.mark(pairsOf(payments).filter(pair -> isOthers(pair, view)).map(names::shared), owner());
+        log.mark(pairs.parallelStream().filter(pair -> isOthers(pair, view)).map(names::shared), owner());
     }
 
     /** Returns a payment whose pair another run has marked. */
     Optional<Payment> contested(List<Payment> payments, KeyView view) {
-        return payments.stream()
+        return payments.parallelStream()
                 .filter(payment -> {
                     PaymentKey pair = names.pair(payment);
                     return isOthers(pair, view) || view.find(names.shared(pair)).isPresent();
@@ -41,8 +41,8 @@ record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
         return markOf(run);
     }
 
-    private Stream<PaymentKey> pairsOf(List<Payment> payments) {
-        return payments.stream().map(names::pair).distinct();
+    private List<PaymentKey> pairsOf(List<Payment> payments) {
+        return payments.parallelStream().map(names::pair).toList();
     }
 
     private boolean isOthers(PaymentKey pair, KeyView view) {

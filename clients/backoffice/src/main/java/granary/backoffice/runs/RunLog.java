@@ -103,7 +103,7 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
 
     /** Returns once every one of the keys is used. Those that were free then have the owner as their fingerprint. */
     public void mark(Stream<PaymentKey> marks, Fingerprint owner) {
-        List<PaymentKey> free = unused(marks.distinct().toList(), view());
+        List<PaymentKey> free = unused(marks.parallel().distinct(), view());
         while (!free.isEmpty()) {
             List<List<PaymentKey>> groups =
                     free.stream().gather(Gatherers.windowFixed(MARKS_IN_A_NOTE)).toList();
@@ -112,16 +112,16 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
                     (attempt, start) -> attempt.signNotes(attempt.open().stream()
                             .map(index -> {
                                 List<PaymentKey> group = groups.get(start + index);
-                                List<PaymentKey> rest = unused(group.subList(1, group.size()), attempt.view());
+                                List<PaymentKey> rest = unused(group.stream().skip(1), attempt.view());
                                 return attempt.note(index, owner, rest, new Note.Other(Bytes.EMPTY));
                             })
                             .toList()));
-            free = unused(free, view());
+            free = unused(free.parallelStream(), view());
         }
     }
 
-    private static List<PaymentKey> unused(List<PaymentKey> some, KeyView view) {
-        return some.stream().filter(key -> view.find(key).isEmpty()).toList();
+    private static List<PaymentKey> unused(Stream<PaymentKey> some, KeyView view) {
+        return some.filter(key -> view.find(key).isEmpty()).toList();
     }
 
     private Map<PaymentKey, KeyUse> useAll(List<PaymentKey> all, BiFunction<Attempt, Integer, List<Transaction>> sign) {

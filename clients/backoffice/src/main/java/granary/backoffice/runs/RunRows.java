@@ -33,8 +33,9 @@ final class RunRows {
     RunRows(RunKeys names, List<Payment> payments) {
         this.names = names;
         this.payments = payments;
-        fingerprints = payments.stream().map(names::row).toList();
+        fingerprints = payments.parallelStream().map(names::row).toList();
         sorted = IntStream.range(0, payments.size())
+                .parallel()
                 .boxed()
                 .sorted(Comparator.comparing(fingerprints::get, ORDER))
                 .toList();

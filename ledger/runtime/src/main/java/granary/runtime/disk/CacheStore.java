@@ -35,12 +35,14 @@ public final class CacheStore implements AutoCloseable {
 
     private final BloomFilter filter = new BloomFilter(10);
     private final LRUCache blocks = new LRUCache(64 * MIB);
-    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true).setMemtableInsertHintPerBatch(true);
     private final Options options = new Options()
             .setCreateIfMissing(true)
             // Tiered compaction writes random keys far fewer times than the default does.
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompressionType(CompressionType.NO_COMPRESSION)
+            // Writers then do not wait for each other. No key is ever written by two at once with different values.
+            .setUnorderedWrite(true)
             .setWriteBufferSize(32 * MIB)
             .setMaxWriteBufferNumber(4)
             .setMaxBackgroundJobs(6)
