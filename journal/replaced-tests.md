@@ -1216,3 +1216,11 @@ Still weaker are the count of pieces after all orderers are wiped, a test that r
 
 `ChaosRunTest` demands that its 60 seeds tell `false-entries`, and twice an unrelated change moved the draws so that none did. No promise was broken. The test, its seeds and its limits are unchanged:
 the generator now draws that lie six times as often, but not for the workloads of pinned seeds.
+
+## Tokens on slow links, and quick commands
+
+| Test | Change |
+|---|---|
+| `RevocationTest.aGatewayThatMayHaveMissedARevocation…` | The lag is still a second over the documented limit, which [B783](bugs/B783-tokens-on-slow-links.md) moved from 15 s to 40 |
+| `PaymentKeysTest.aRestartReadsOnlyWhatItHasMissed` | A restart reads one entry again ([B850](bugs/B850-a-cache-from-another-copy.md)) |
+| `ExitCodeTest.anErrorOfTheJvmIsNoRefusal` | It runs `help`, since `status` on an empty folder no longer loads the library that the test removes |

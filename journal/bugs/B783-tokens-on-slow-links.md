@@ -1,6 +1,6 @@
 # B783: on very slow links a gateway serves no token
 
-Open. Found by the ordeal `slow_network` of `scripts/nemesis`, on a saturated machine.
+Fixed. Found by the ordeal `slow_network` of `scripts/nemesis`, on a saturated machine.
 
 ## How it showed
 
@@ -9,15 +9,19 @@ Release 0.2.0 paid with 3.7 s on every link, and P18 promises progress up to 4 s
 
 ## Cause
 
-By reading, and from those 2 s, which are `Revocations.PATIENCE`: a gateway serves a token only while its view of the revocations is at most 15 s old by ledger time.
-A block needs several messages to be ordered, echoed, attested and read, so on such links every view is older than that on arrival. The delay at which this begins was not measured.
+There were two, and the first hid the second.
+
+1. A gateway served a token only while its view of the revocations was at most 15 s old by ledger time. At 2.6 s a message, seals arrived 18 to 20 s old.
+2. With that mended the payment ran, but every retry with `wait=10` still ended in 503. A retry asked an executor for the receipt, and then the chain and storage for the transaction: three round trips, or 16 s.
+   The gateway had signed that transaction itself, and had forgotten it with the 202.
 
 ## Fix
 
-None yet. A longer `MAX_AGE` makes `token revoke` wait as much longer. The alternative is to measure the age from when the gateway last asked the executors for their tips, by its own steady clock,
-and to serve once it has read through that height. By estimate that takes four to six delays, and a request is checked twice, so at 2.6 s it would not fit in the default `wait`.
-The likelier fix is a `MAX_AGE` of 30 s, which is the age at which reads fail anyway, with a `PATIENCE` of one poll. It changes the limit in `RevocationTest`.
+`MAX_AGE` is 40 s: the 30 s for which a read accepts a seal, and the 10 s for which a view is used. So a token is served whenever a payment could be signed. The cost is that `token revoke` waits 40 s
+before it vouches for every replica. A healthy replica still stops serving within a block. Measuring the age from the executors' tips, by a steady clock, would by estimate need eight delays, which is no less.
+
+The gateway also keeps the transaction of an unknown outcome among its recent ones. A retry at another replica still needs a `wait` of six delays.
 
 ## Tests
 
-`scripts/nemesis/run --out DIR --minutes 0 --cuts --stories none --ordeals slow_network` has the ordeal. No Java test shows the bug yet.
+`RevocationTest.aTokenIsServedOverTheSlowestLinksThatCarryReads`, and `scripts/nemesis/run --out DIR --minutes 0 --cuts --stories none --ordeals slow_network`.

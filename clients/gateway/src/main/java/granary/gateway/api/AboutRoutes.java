@@ -63,7 +63,7 @@ public record AboutRoutes(
     private Optional<String> obstacleToPaying() {
         KeyProgress progress = keys.progress();
         if (!progress.ready()) {
-            return Optional.of(KeyReadiness.explain(progress));
+            return revocations.obstacle().or(() -> Optional.of(KeyReadiness.explain(progress)));
         }
         return services.reads().hasFloor()
                 ? revocations.obstacle()

@@ -68,7 +68,10 @@ public final class Receipts {
                                 answers.keep(key, ran.own().get().answer()),
                                 Optional.of(
                                         transactions.keep(key, ran.own().get().transaction()))));
-            } else if (!(outcome instanceof KeyOutcome.Unknown)) {
+            } else if (outcome instanceof KeyOutcome.Unknown(Optional<Transaction> attempt)) {
+                // Its retry will want it, and storage is two round trips away.
+                attempt.ifPresent(sent -> transactions.keep(sent.key(), sent));
+            } else {
                 outcome.key().ifPresent(key -> asked.put(key, ask(key, timeLeft.get())));
             }
         }
