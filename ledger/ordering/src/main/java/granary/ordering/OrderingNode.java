@@ -4,11 +4,9 @@ import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
 import granary.ordering.chain.ChainScrubber;
 import granary.ordering.chain.FinalizedChain;
-import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.WriteCoalescingDisk;
 import granary.ordering.consensus.Simplex;
 import granary.ordering.vote.VoteSigner;
-import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
@@ -66,21 +64,6 @@ public final class OrderingNode implements NodeMachine {
      */
     public static Writes forceFence(Epoch epoch, NodeId node) {
         return VoteSigner.loss(epoch, node);
-    }
-
-    /** Adds a final block to a synthetic chain, in the form in which an orderer stores it. Nothing is checked. */
-    public static void putFinal(Writes writes, Block block, VoteCertificate finalization) {
-        writes.put(OrderingTable.FINAL_BLOCKS.key(block.height()), block.encode());
-        writes.put(OrderingTable.FINALIZATIONS.key(block.height()), finalization.encode());
-    }
-
-    /**
-     * Ends a synthetic chain with its last finalization. The votes in that finalization are marked as pruned, or the
-     * rollback check would take them for lost votes.
-     */
-    public static void putTip(Writes writes, VoteCertificate finalization) {
-        writes.put(CertificateStore.key(finalization), finalization.encode());
-        OrderingTable.WATERMARK.putNumber(writes, finalization.view());
     }
 
     @Override

@@ -1,12 +1,12 @@
 package granary.cli;
 
-import tools.jackson.databind.json.JsonMapper;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.wire.Wire;
 import granary.runtime.disk.CacheStore;
 import granary.runtime.link.Transport;
 import java.util.Set;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Loads the libraries that a client needs side by side, while the command still reads its arguments and its folder. */
 final class Preloading {

@@ -48,7 +48,7 @@ class ExitCodeTest {
                 .reduce((first, second) -> first + ":" + second)
                 .orElseThrow();
 
-        assertThat(launch(withoutALibrary, "", "status")).isEqualTo(ExitCode.UNKNOWN);
+        assertThat(launch(withoutALibrary, "", "help")).isEqualTo(ExitCode.UNKNOWN);
         assertThat(dir.resolve("printed")).content().contains("NoClassDefFoundError");
     }
 

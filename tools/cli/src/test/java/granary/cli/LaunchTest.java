@@ -6,6 +6,7 @@ import granary.cli.terminal.ExitCode;
 import granary.runtime.NativeLibraries;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,16 @@ class LaunchTest {
         List<String> options = NativeLibraries.unpack(jvmFiles);
 
         assertThat(optionsOf("gateway")).containsAll(options);
+    }
+
+    @Test
+    void aCommandUsesTheClassCacheOnceItHasBeenMade() throws IOException {
+        Path cache = Files.createFile(jvmFiles.resolve("commands.aot"));
+        assertThat(optionsOf("balance")).noneMatch(option -> option.contains("AOTCache"));
+
+        Files.writeString(cache, "classes");
+
+        assertThat(optionsOf("balance")).contains("-XX:AOTCache=" + cache);
     }
 
     /** An unknown command is printed back. The bytes are made by the shell, since this JVM's own locale may lack them. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.GatewayCaller.Reply;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
 import granary.protocol.port.Writes;
 import granary.runtime.disk.BlockingStore;
 import granary.runtime.disk.DataFolder;
@@ -159,7 +160,7 @@ class StaleOldJournalsIT {
     }
 
     private static void edit(String journal, BiConsumer<BlockingStore, Writes> change) {
-        try (DataFolder folder = DataFolder.holdForClient(ledger.granary.dir().resolve(journal));
+        try (DataFolder folder = DataFolder.hold(ledger.granary.dir().resolve(journal), Layer.STORAGE);
                 BlockingStore store = folder.open()) {
             var writes = new Writes();
             change.accept(store, writes);

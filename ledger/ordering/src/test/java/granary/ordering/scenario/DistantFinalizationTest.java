@@ -165,8 +165,8 @@ class DistantFinalizationTest {
         }
         Vote vote = Stage.finalize(chain.getLast());
         var finalization = new VoteCertificate(vote, world.keys().quorum(Layer.ORDERING, vote));
-        OrderingNode.putFinal(writes, chain.getLast(), finalization);
-        OrderingNode.putTip(writes, finalization);
+        OrdererDisk.putFinal(writes, chain.getLast(), finalization);
+        OrdererDisk.putTip(writes, finalization);
         world.runFor(100L * BLOCKS);
         List<SimNode> nodes = world.genesis().ordering().nodes().stream()
                 .map(id -> world.create(id, OrderingNode::new))

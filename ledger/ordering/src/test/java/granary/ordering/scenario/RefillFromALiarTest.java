@@ -76,9 +76,9 @@ class RefillFromALiarTest {
                     parent, view, parent.timeMillis() + 1000, AvailabilityCertificate.EMPTY, Reservations.FULL);
             var finalization = new VoteCertificate(
                     Stage.finalize(block), world.keys().quorum(Layer.ORDERING, Stage.finalize(block)));
-            OrderingNode.putFinal(writes, block, finalization);
+            OrdererDisk.putFinal(writes, block, finalization);
             if (view == BLOCKS) {
-                OrderingNode.putTip(writes, finalization);
+                OrdererDisk.putTip(writes, finalization);
             }
             night.add(block);
             parent = block.header();

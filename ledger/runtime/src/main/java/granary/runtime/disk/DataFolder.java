@@ -75,11 +75,6 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Locks a folder for a client's own data, which gets the small buffers of a storage node. */
-    public static DataFolder holdForClient(Path folder) {
-        return hold(folder, Layer.STORAGE, "another process", PinnedFolder.DESCRIPTORS);
-    }
-
     /**
      * Takes a shared lock, which keeps a node from starting until the channel is closed, and writes nothing. It returns
      * null if no node has ever locked the folder.

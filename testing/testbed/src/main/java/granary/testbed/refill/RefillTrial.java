@@ -3,7 +3,6 @@ package granary.testbed.refill;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NodeProgram;
 import granary.localnet.NodeReport;
-import granary.ordering.OrderingNode;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -78,9 +77,9 @@ public final class RefillTrial {
                 }
                 var writes = new Writes();
                 List<GeneratedChain.Finalized> next = chain.next((int) Math.min(BLOCKS_PER_WRITE, blocks - done));
-                next.forEach(one -> OrderingNode.putFinal(writes, one.block(), one.finalization()));
+                next.forEach(one -> OrdererDisk.putFinal(writes, one.block(), one.finalization()));
                 if (done + next.size() == blocks) {
-                    OrderingNode.putTip(writes, next.getLast().finalization());
+                    OrdererDisk.putTip(writes, next.getLast().finalization());
                 }
                 store.apply(List.of(writes), true);
             }

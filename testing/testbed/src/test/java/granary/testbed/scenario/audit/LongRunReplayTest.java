@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.execution.ledger.Ledger;
 import granary.member.audit.AuditReplay;
 import granary.member.audit.AuditReplay.Replayed;
-import granary.ordering.OrderingNode;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.chain.Block;
@@ -16,6 +15,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Seal;
+import granary.testbed.refill.OrdererDisk;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
@@ -63,8 +63,8 @@ class LongRunReplayTest {
             if (height == BLOCKS) {
                 Vote vote = Vote.toFinalize(height, block.digest());
                 var finalization = new VoteCertificate(vote, keys.quorum(Layer.ORDERING, vote));
-                OrderingNode.putFinal(writes, block, finalization);
-                OrderingNode.putTip(writes, finalization);
+                OrdererDisk.putFinal(writes, block, finalization);
+                OrdererDisk.putTip(writes, finalization);
             }
             parent = block.header();
         }
