@@ -51,3 +51,19 @@ not promise at this size, and an auditor can check a batch with a library that w
 The first timings put every kernel under 100 MB/s. They were taken on a large, untouched heap in a virtual machine;
 with a small heap and `-XX:+AlwaysPreTouch` the two fast kernels of that round ran five to seven times faster. So they most likely measured
 the first touch of fresh memory, a cost that nodes with large young generations will pay too.
+
+## Hashing the pieces in lanes
+
+Of checking a batch's coding, hashing the 40 parity pieces cost as much as making them. `Sha256Lanes` took only inputs of up to five blocks, and transposed them word by word. It now takes any length, transposes by
+perfect shuffles of vectors, and extends the schedule between the rounds. The coder also keeps its half megabyte of sums from one batch to the next. Thread CPU time, best of 30, on a busy machine, over two runs:
+
+| | Before | Now | With AVX2 only: before; now |
+|---|---:|---:|---:|
+| SHA-256 of 64 bytes, in bulk | 58 to 64 ns | 61 to 64 | 120; 119 |
+| Of 430 bytes | 309 to 345 ns | 169 to 178 | 352; 318 |
+| Of 11,000 bytes | 6.5 to 6.9 µs | 3.9 to 4.1 | 6.4; 6.5 |
+| Checking a batch of 90 transfers | 168 µs | 132 with the lanes alone; 103 with the sums kept | 172; 130 |
+| Of 450 | 571 to 659 µs | 522 to 529 | 527; 543 |
+
+That is 23 ns a block. Generated straight-line code reaches 16, on inputs that are padded already. With AVX2, eight lanes take a third longer than the processor's SHA instructions, so the warm-up leaves them off.
+Short inputs gained nothing: copying them in and their hashes out costs as much as before. A Vector API coder at 2.2 GB/s would save about 0.5 µs a transfer more, and was not built, for the reasons above.

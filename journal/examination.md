@@ -51,7 +51,7 @@ The protocol's author ran these once each on `c7627be`, at 5,000 a second on a X
 
 ## The promises
 
-A name in *italics* is a check of [`scripts/examine`](../scripts/examine), and the number is how many cases it judged in the four parts.
+A name in *italics* is a check of `scripts/examine` (last in `7a4331f7`), and the number is how many cases it judged in the four parts.
 
 | Promise | What in the record confirms it |
 |---|---|
