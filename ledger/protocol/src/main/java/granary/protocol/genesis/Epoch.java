@@ -9,6 +9,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -72,7 +73,7 @@ public abstract class Epoch {
     }
 
     public Committee committee(Layer layer) {
-        return committees.get(layer);
+        return Objects.requireNonNull(committees.get(layer));
     }
 
     public Committee ordering() {
