@@ -1,6 +1,5 @@
 package granary.execution.scenario;
 
-import granary.protocol.port.Host;
 import granary.protocol.port.Workers;
 import granary.testbed.sim.NodeFactory;
 import java.util.ArrayList;
@@ -14,10 +13,7 @@ final class HeldBackground {
     private boolean released;
 
     NodeFactory around(NodeFactory program) {
-        return (identity, host, disk) -> program.create(
-                identity,
-                host.with(around(host.workers())),
-                disk);
+        return (identity, host, disk) -> program.create(identity, host.with(around(host.workers())), disk);
     }
 
     void release() {

@@ -1,11 +1,10 @@
 package granary.execution.scenario;
 
-import granary.protocol.state.Entry;
 import granary.protocol.port.Disk;
-import granary.protocol.port.Host;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import granary.testbed.sim.NodeFactory;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,10 +21,7 @@ final class WorkRecorder {
     private boolean inTask;
 
     NodeFactory around(NodeFactory program) {
-        return (identity, host, disk) -> program.create(
-                identity,
-                host.with(around(host.workers())),
-                around(disk));
+        return (identity, host, disk) -> program.create(identity, host.with(around(host.workers())), around(disk));
     }
 
     void reset() {

@@ -1,12 +1,12 @@
 package granary.testbed.sim;
 
-import granary.protocol.port.FixedMembership;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
@@ -60,7 +60,8 @@ final class SimIncarnation implements Clock, Network, Workers {
     }
 
     void begin() {
-        var host = new Host(this, this, this, process.monitor(), world.freshRandom(), new FixedMembership(world.genesis(), this));
+        var host = new Host(
+                this, this, this, process.monitor(), world.freshRandom(), new FixedMembership(world.genesis(), this));
         if (process instanceof SimNode) {
             keepUp();
         }

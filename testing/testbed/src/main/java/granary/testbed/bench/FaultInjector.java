@@ -1,8 +1,7 @@
 package granary.testbed.bench;
 
-import granary.protocol.genesis.MemberId;
 import granary.localnet.LocalNetwork;
-import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.OperatorMessage;
@@ -84,7 +83,8 @@ final class FaultInjector {
     }
 
     Faultable faultable(Peer target) {
-        return switch (target.principal()) { case NodeId node -> new FaultedNode(new Controls(node));
+        return switch (target.principal()) {
+            case NodeId node -> new FaultedNode(new Controls(node));
             case MemberId(int member) -> members.faultable(member);
         };
     }

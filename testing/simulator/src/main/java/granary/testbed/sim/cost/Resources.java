@@ -1,8 +1,7 @@
 package granary.testbed.sim.cost;
 
-import granary.protocol.genesis.MemberId;
-import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import java.util.HashMap;

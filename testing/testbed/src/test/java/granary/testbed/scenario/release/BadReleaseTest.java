@@ -1,6 +1,5 @@
 package granary.testbed.scenario.release;
 
-import granary.protocol.state.Entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
@@ -12,11 +11,11 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
 import granary.protocol.port.Disk;
-import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
