@@ -1,5 +1,7 @@
 package granary.client;
 
+import granary.protocol.port.HostScope;
+import granary.client.peer.EpochCheck;
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
@@ -63,47 +65,74 @@ import java.util.function.Predicate;
  * only on its own thread, where it also runs each callback, exactly once. Applications use {@link GranaryClient}.
  */
 public final class ClientMachine implements Machine {
-    /** The longest timeout that a caller can have. This cap keeps sums of times far from overflow. */
-    private static final long MAX_TIMEOUT_MILLIS = 1L << 40;
-
     /**
      * Requests for key logs are numbered from here, apart from those for entries. Every executor has the key logs, and
      * only some have the index, so each has its own failover and request numbers.
      */
     private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
 
-    private final Host host;
+    private final int member;
+    private final Signer memberKey;
+    private final Host lifelongHost;
     private final int networkTag;
-    private final Floor floor = new Floor();
     private final PeerHealth peerHealth;
-    private final RetryingSender sender;
-    private final WatchCounter watches;
-    private final ReceiptWatcher receiptWatcher;
-    private final TransactionOutbox outbox;
-    private final OutcomeResolver<PendingTransaction> resolver;
     private final LedgerClock ledger;
     private final ClockCheck clockCheck;
-    private final EarlyTransactions earlyTransactions;
-    private final TransactionWatcher transactionWatcher;
-    private final OutcomeResolver<TransactionWatcher.Watched> watcherResolver;
-    private final RecordReader lookups;
-    private final IndexerClient indexers;
-    private final FeedPageReader feeds;
-    private final IndexerClient keyLogServers;
-    private final KeyLogReader keyLogs;
-    private final StatementAssembler statements;
-    private final VerifiedReader reads;
-    private final RefusalReader refusals;
-    private final PresentHeight present;
+    private final OpenCalls calls;
+
+    // The rest lives for one epoch.
+    private Verifier verifier;
+    private HostScope scope;
+    private EpochCheck epochCheck;
+    private Host host;
+    private Floor floor;
+    private RetryingSender sender;
+    private WatchCounter watches;
+    private ReceiptWatcher receiptWatcher;
+    private TransactionOutbox outbox;
+    private OutcomeResolver<PendingTransaction> resolver;
+    private EarlyTransactions earlyTransactions;
+    private TransactionWatcher transactionWatcher;
+    private OutcomeResolver<TransactionWatcher.Watched> watcherResolver;
+    private RecordReader lookups;
+    private IndexerClient indexers;
+    private FeedPageReader feeds;
+    private IndexerClient keyLogServers;
+    private KeyLogReader keyLogs;
+    private StatementAssembler statements;
+    private VerifiedReader reads;
+    private RefusalReader refusals;
+    private PresentHeight present;
 
     /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
-        Epoch epoch = verifier.epoch();
-        this.host = host;
-        networkTag = TransactionBody.networkTag(epoch);
+        this.verifier = verifier;
+        this.member = member;
+        this.memberKey = memberKey;
+        lifelongHost = host;
+        networkTag = TransactionBody.networkTag(verifier.epoch());
         peerHealth = new PeerHealth(host);
         ledger = new LedgerClock(host.clock());
         clockCheck = new ClockCheck(host.clock());
+        calls = new OpenCalls(host.clock(), verifier.epoch().timing());
+        beginEpoch();
+    }
+
+    /** Starts afresh in a new epoch, and makes every open call again. Whatever was under way in the old one is dropped. */
+    @Override
+    public void enter(Epoch epoch) {
+        scope.close();
+        verifier = verifier.in(epoch);
+        beginEpoch();
+    }
+
+    private void beginEpoch() {
+        Epoch epoch = verifier.epoch();
+        scope = new HostScope(lifelongHost);
+        host = scope.host();
+        peerHealth.enter(epoch);
+        ledger.enter(epoch);
+        floor = new Floor();
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
         watches = new WatchCounter(host.network());
@@ -134,8 +163,10 @@ public final class ClientMachine implements Machine {
         keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
         present = new PresentHeight(verifier, host, responseVerifier, peerHealth, floor);
-        refusals = new RefusalReader(epoch.execution(), host);
+        refusals = new RefusalReader(epoch, host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
+epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
+calls.enter(epoch, epochCheck, floor);
     }
 
     /** Submits a transaction. One that is already pending or done gets the same outcome, height and position. */
@@ -144,34 +175,38 @@ public final class ClientMachine implements Machine {
             answer.accept(new Answer.Invalid(transaction.key(), Fault.WRONG_NETWORK));
             return;
         }
-        var caller = new PendingTransaction.Caller(transaction, deadlineAfter(timeoutMillis), answer);
-        whenDue(transaction.key(), caller.deadlineMillis(), () -> outbox.submit(caller), answer);
+        calls.outcome(transaction.key(), timeoutMillis, answer, (millis, done) -> {
+var caller = new PendingTransaction.Caller(transaction, deadlineAfter(millis), done);
+        whenDue(transaction.key(), caller.deadlineMillis(), () -> outbox.submit(caller), done);
+});
     }
 
     /** Waits for the outcome of a transaction that anybody may have sent. */
     public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> answer) {
-        long deadlineMillis = deadlineAfter(timeoutMillis);
-        whenDue(key, deadlineMillis, () -> transactionWatcher.watch(key, deadlineMillis, answer), answer);
+        calls.outcome(key, timeoutMillis, answer, (millis, done) -> {
+long deadlineMillis = deadlineAfter(millis);
+        whenDue(key, deadlineMillis, () -> transactionWatcher.watch(key, deadlineMillis, done), done);
+});
     }
 
     /** Reads one account, as {@link #read} does a range. */
     public void account(long number, long timeoutMillis, Consumer<Optional<AccountReading>> answer) {
-        lookups.account(number, bounded(timeoutMillis), answer);
+        calls.read(timeoutMillis, answer, (millis, done) -> lookups.account(number, millis, done));
     }
 
     /** Reads one record, as {@link #read} does a range. The type must be the one that is stored under such a key. */
     public <T extends RegisterRecord> void lookup(
             RecordKey key, Class<T> type, long timeoutMillis, Consumer<Optional<RecordReading<T>>> answer) {
-        lookups.record(key, type, bounded(timeoutMillis), reading -> {
+        calls.read(timeoutMillis, answer, (millis, done) -> lookups.record(key, type, millis, reading -> {
             reading.ifPresent(found -> feeds.observe(found.proof()));
-            answer.accept(reading);
-        });
+            done.accept(reading);
+        }));
     }
 
     /** Serves {@link GranaryClient#feed}. The answer is empty if no executor proved a page in time. */
     public void feed(
             int member, long cursor, long waitMillis, long timeoutMillis, Consumer<Optional<FeedPage>> answer) {
-        feeds.page(member, cursor, waitMillis, bounded(timeoutMillis), answer);
+        calls.read(timeoutMillis, answer, (millis, done) -> feeds.page(member, cursor, waitMillis, millis, done));
     }
 
     /** Serves {@link GranaryClient#keyLog}. The answer is empty if no executor proved a page in time. */
@@ -181,12 +216,12 @@ public final class ClientMachine implements Machine {
             long waitMillis,
             long timeoutMillis,
             Consumer<Optional<KeyLogReading>> answer) {
-        keyLogs.page(log, from, waitMillis, bounded(timeoutMillis), answer);
+        calls.read(timeoutMillis, answer, (millis, done) -> keyLogs.page(log, from, waitMillis, millis, done));
     }
 
     /** Serves {@link GranaryClient#refusals}. */
     public void refusals(RefusalQuery query, long timeoutMillis, Consumer<Optional<RefusalPage>> answer) {
-        refusals.page(query, bounded(timeoutMillis), answer);
+        calls.read(timeoutMillis, answer, (millis, done) -> refusals.page(query, millis, done));
     }
 
     /** Serves {@link GranaryClient#statement}. */
@@ -202,27 +237,27 @@ public final class ClientMachine implements Machine {
             int maxEntries,
             long timeoutMillis,
             Consumer<StatementAnswer> answer) {
-        statements.fetch(account, fromMillis, toMillis, maxEntries, bounded(timeoutMillis), answer);
+        calls.make(timeoutMillis, new StatementAnswer.Unanswered(), answer, (millis, done) -> statements.fetch(account, fromMillis, toMillis, maxEntries, millis, done));
     }
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
     public void read(LeafRange range, long timeoutMillis, Consumer<Optional<RangeReading>> answer) {
-        reads.ask(new RangeQuery(range), bounded(timeoutMillis), answer);
+        calls.read(timeoutMillis, answer, (millis, done) -> reads.ask(new RangeQuery(range), millis, done));
     }
 
     /** Returns the highest height that this client has seen saved or read. */
     public long floor() {
-        return floor.height();
+        return calls.floor();
     }
 
     /** Serves {@link GranaryClient#raiseFloorToPresent}. */
     public void raiseFloorToPresent(long timeoutMillis, Consumer<Optional<Long>> answer) {
-        present.raiseFloor(bounded(timeoutMillis), answer);
+        calls.read(timeoutMillis, answer, (millis, done) -> present.raiseFloor(millis, done));
     }
 
     /** Restores the floor that the same reader had reached in an earlier process. */
     public void raiseFloor(long height) {
-        floor.raise(height);
+        calls.restoreFloor(height);
     }
 
     /** Says how the wall clock seems wrong, if it does. A fast one fails reads, and either kind fails new ids. */
@@ -251,6 +286,7 @@ public final class ClientMachine implements Machine {
         if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
             sender.connected(node, outbox.launched());
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
+epochCheck.connected(node);
             receiptWatcher.connected(node, outbox.launched());
             transactionWatcher.connected(node);
             reads.connected(node);
@@ -307,6 +343,7 @@ public final class ClientMachine implements Machine {
             case ClientMessage.Displaced(var displacement) ->
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
+case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
             case ChainMessage.Tip tip -> present.reply(executor, tip);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply ->
@@ -349,10 +386,7 @@ public final class ClientMachine implements Machine {
     }
 
     private long deadlineAfter(long timeoutMillis) {
-        return host.clock().steadyMillis() + bounded(timeoutMillis);
+        return host.clock().steadyMillis() + timeoutMillis;
     }
 
-    private static long bounded(long timeoutMillis) {
-        return Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS);
-    }
 }

@@ -1,5 +1,6 @@
 package granary.client.peer;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
 import granary.protocol.state.Seal;
@@ -43,6 +44,14 @@ public final class LedgerClock {
 
     public LedgerClock(Clock clock) {
         this.clock = clock;
+    }
+
+    /** Forgets the seals so far if the opening block shows that retired keys made one up. */
+    public void enter(Epoch epoch) {
+        if (height >= epoch.start().height() || sealedMillis >= epoch.start().timeMillis()) {
+            height = -1;
+            sealedMillis = NEVER;
+        }
     }
 
     void observe(Verified<Seal> verified) {

@@ -1,5 +1,6 @@
 package granary.client.peer;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
@@ -24,6 +25,14 @@ public final class PeerHealth {
     public PeerHealth(Host host) {
         this.host = host;
         dialledByMillis = host.clock().steadyMillis() + DIALLING_MILLIS;
+    }
+
+    /** A ban does not pass to a seat's new key, and nobody waits for a vacant seat to be dialled. */
+    public void enter(Epoch epoch) {
+        if (epoch.number() > Epoch.FIRST_EPOCH) {
+            epoch.terms().leaversSince(epoch.at(epoch.number() - 1).terms()).forEach(bannedUntilMillis::remove);
+        }
+        epoch.nodes().stream().filter(node -> epoch.seat(node).isVacant()).forEach(lost::add);
     }
 
     public boolean isUsable(NodeId node) {

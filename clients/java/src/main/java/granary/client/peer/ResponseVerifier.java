@@ -80,6 +80,11 @@ public final class ResponseVerifier {
             BooleanSupplier wanted,
             Function<Verified<Seal>, T> proof,
             BiConsumer<Seal, T> done) {
+        if (seal.epoch() < verifier.epoch().number()) {
+            // Retired keys may have made it. But it is no fault, since an honest executor may have no newer seal yet.
+            host.monitor().count("client.seals_of_ended_epochs", 1);
+            return;
+        }
         enqueue(sender, new Check(BASE_BYTES + DecodedSize.of(seal) + proofBytes, () -> {
             Verified<Seal> known = seals.get(seal.attestation());
             return wanted.getAsBoolean()

@@ -86,7 +86,7 @@ public final class IndexerClient {
 
     /** @param firstNumber requests are numbered upwards from this, so that a client can have several of these */
     public IndexerClient(Epoch epoch, int member, Host host, PeerHealth peerHealth, long firstNumber) {
-        nextNumber = firstNumber;
+        nextNumber = firstNumber + RequestNumbers.firstIn(epoch);
         this.host = host;
         this.peerHealth = peerHealth;
         choice = new IndexerSelector(epoch, member, host.clock(), peerHealth);

@@ -1,5 +1,6 @@
 package granary.client.read;
 
+import granary.protocol.genesis.Epoch;
 import granary.client.peer.Backoff;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
@@ -45,8 +46,9 @@ public final class RefusalReader {
 
     private long requests;
 
-    public RefusalReader(Committee executors, Host host) {
-        this.executors = executors;
+    public RefusalReader(Epoch epoch, Host host) {
+        executors = epoch.execution();
+requests = RequestNumbers.firstIn(epoch);
         this.host = host;
         owed = new long[executors.size()];
     }

@@ -61,9 +61,13 @@ public final class ExecutionVerifier {
         return execution.gather(absence, candidates);
     }
 
+    boolean isHistoric(Seal seal) {
+        return seal.epoch() < epoch.number();
+    }
+
     /** Checks a seal that is to vouch for something new. Retired keys can make a seal of an ended epoch. */
     public Verdict<Seal> presentSeal(Seal seal) {
-        return seal.epoch() < epoch.number() ? new Rejected<>(Fault.WRONG_EPOCH) : seal(seal);
+        return isHistoric(seal) ? new Rejected<>(Fault.WRONG_EPOCH) : seal(seal);
     }
 
     /** Checks a seal of any known epoch. One of an ended epoch is historic. */

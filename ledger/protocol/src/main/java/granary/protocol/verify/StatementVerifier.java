@@ -64,7 +64,7 @@ public final class StatementVerifier {
 
     /** Verifies one page of a statement that is being fetched. The query's head must itself be proven. */
     public Verdict<EntryChainPage> page(EntryChainQuery query, EntryChainPage page) {
-        Fault fault = faultInChain(query, page);
+        Fault fault = page.later().filter(later -> execution.isHistoric(later.seal())).isPresent() ? Fault.WRONG_EPOCH : faultInChain(query, page);
         if (fault == null
                 && page.entries().size() < EntryChainPage.FULL
                 && query.after(page).isPresent()) {

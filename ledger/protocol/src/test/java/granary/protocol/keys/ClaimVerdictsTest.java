@@ -97,13 +97,13 @@ class ClaimVerdictsTest {
     }
 
     @Test
-    void aHeaderHasOneEncodingAndNoEpochButZero() {
+    void aHeaderHasOneEncodingAndNoNegativeEpoch() {
         BatchHeader old = Samples.HEADER.header();
 
         assertThat(LayoutReader.decode(old.encode(), BatchHeader::read)).isEqualTo(old);
         assertThat(readWithEpoch(0, old)).isEqualTo(Samples.cut(Samples.BATCH).header());
         assertThat(readWithEpoch(0, old).id()).isNotEqualTo(old.id());
-        for (long epoch : List.of(-1L, 1L)) {
+        for (long epoch : List.of(-1L, -2L)) {
             assertThatThrownBy(() -> readWithEpoch(epoch, old)).isInstanceOf(MalformedException.class);
         }
     }
