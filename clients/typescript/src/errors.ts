@@ -20,6 +20,11 @@ const EXPLANATIONS = {
   'stale-read': 'the answer is older than what the reader has seen',
   'false-entries': 'an entry was dropped, repeated or invented',
   'withheld-entries': 'the entries stop short of all that there are',
+  'unknown-epoch': 'it is of an epoch whose handover is missing',
+  'wrong-epoch': 'it was signed with the keys of one epoch, and is about another',
+  'bad-charter': "the opening block's amendment cannot be enacted",
+  'broken-chain': 'the blocks do not form a chain',
+  'rival-handover': 'two handovers open one epoch with different blocks, so retired keys have been misused',
   misreported: 'what the answer says is not what its proof shows',
 } as const;
 

@@ -25,6 +25,7 @@ export type { Period } from './gateway/statement-reply.ts';
 export { type AssetId, formatAmount, type Goods, parseAmount } from './ledger/asset.ts';
 export type { Claim } from './ledger/claim.ts';
 export type { Entry } from './ledger/entry.ts';
+export type { Epoch } from './ledger/epoch.ts';
 export { Genesis } from './ledger/genesis.ts';
 export { newTransactionId, type TransactionId, type TransactionKey, windowOf } from './ledger/id.ts';
 export {

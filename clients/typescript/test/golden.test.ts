@@ -12,13 +12,14 @@ import {
   verifyFeedPage,
   verifyStatement,
 } from '../src/index.ts';
+import { Vote } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
 import { RegisterRecord } from '../src/ledger/records.ts';
 import { Body, keyOf } from '../src/ledger/transaction.ts';
 import { FeedProof } from '../src/proof/feed.ts';
 import { checkReceipt, Receipt } from '../src/proof/receipt.ts';
 import { checkLeaves, ProvenRecords } from '../src/proof/register.ts';
-import { Attestation, checkSeal, Seal, Vote } from '../src/proof/seal.ts';
+import { Attestation, checkSeal, Seal } from '../src/proof/seal.ts';
 import { GENESIS, rowsOf, sampleKey, vector } from './vectors.ts';
 
 function sampleBody(serial: number, from: bigint): Body {

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { decode } from '../src/codec/layout.ts';
+import { Signatures } from '../src/crypto/quorum.ts';
 import { isVerdict } from '../src/errors.ts';
 import {
   fromBase64,
@@ -16,7 +17,6 @@ import { emptyBook } from '../src/ledger/records.ts';
 import { FeedProof } from '../src/proof/feed.ts';
 import { checkExpiry, checkReceipt, Receipt } from '../src/proof/receipt.ts';
 import { checkRecord, RecordProof } from '../src/proof/register.ts';
-import { Signatures } from '../src/proof/seal.ts';
 import { absenceReply, accountReply, registerOf } from './sample-ledger.ts';
 import { GENESIS, historyVector, tradeVector, vector } from './vectors.ts';
 

@@ -4,6 +4,7 @@ import { test } from 'node:test';
 import { decode, encode } from '../src/codec/layout.ts';
 import { hashOf, ZERO_HASH } from '../src/crypto/hash.ts';
 import { MerkleTree, rootFrom } from '../src/crypto/merkle.ts';
+import { Signatures } from '../src/crypto/quorum.ts';
 import {
   MalformedError,
   signAll,
@@ -13,10 +14,11 @@ import {
   writeReceiptFile,
 } from '../src/index.ts';
 import { entryHash } from '../src/ledger/entry.ts';
+import { Vote } from '../src/ledger/handover.ts';
 import { emptyBook } from '../src/ledger/records.ts';
 import { checkFeed, FeedProof } from '../src/proof/feed.ts';
 import { RegisterLeaf } from '../src/proof/register.ts';
-import { BlockRecord, checkSeal, Signatures, Vote } from '../src/proof/seal.ts';
+import { BlockRecord, checkSeal } from '../src/proof/seal.ts';
 import { NOW_MILLIS, receiptOf, registerOf, sealOf, signedBy, transfer } from './sample-ledger.ts';
 import { GENESIS, historyVector, sampleKey } from './vectors.ts';
 

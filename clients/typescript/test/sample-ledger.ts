@@ -3,12 +3,14 @@ import { toBase64, toHex } from '../src/codec/bytes.ts';
 import { encode } from '../src/codec/layout.ts';
 import { hashOf, ZERO_HASH } from '../src/crypto/hash.ts';
 import { MerkleTree } from '../src/crypto/merkle.ts';
+import { Signatures } from '../src/crypto/quorum.ts';
 import { newTransactionId, type Outcome, sign, type Transaction } from '../src/index.ts';
+import { Vote } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
 import type { RecordKey, RegisterRecord } from '../src/ledger/records.ts';
 import { Receipt, Result } from '../src/proof/receipt.ts';
 import { RecordProof, RegisterLeaf } from '../src/proof/register.ts';
-import { Attestation, BlockRecord, type Seal, Signatures, StateSummary, Vote } from '../src/proof/seal.ts';
+import { Attestation, BlockRecord, type Seal, StateSummary } from '../src/proof/seal.ts';
 import { GENESIS, sampleKey } from './vectors.ts';
 
 export const NOW_MILLIS = GENESIS.createdMillis;

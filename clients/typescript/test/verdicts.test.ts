@@ -2,6 +2,7 @@
 import assert from 'node:assert/strict';
 import { describe, test } from 'node:test';
 import { decode } from '../src/codec/layout.ts';
+import { Signatures } from '../src/crypto/quorum.ts';
 import { isVerdict } from '../src/errors.ts';
 import { checkPayment, type PaymentFile } from '../src/files/payment-file.ts';
 import {
@@ -23,7 +24,6 @@ import {
 } from '../src/index.ts';
 import { RecordKey } from '../src/ledger/records.ts';
 import { Receipt } from '../src/proof/receipt.ts';
-import { Signatures } from '../src/proof/seal.ts';
 import { GENESIS, rowsOf } from './vectors.ts';
 
 const UNPROVEN = 'unproven';

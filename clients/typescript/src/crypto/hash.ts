@@ -3,7 +3,16 @@ import { type Hex, toHex } from '../codec/bytes.ts';
 import { encode, hash, type Layout, struct } from '../codec/layout.ts';
 
 /** What a hash is of. The tag is hashed first, so that no value of one kind can pass for a value of another. */
-const TAGS = { leaf: 0, innerNode: 1, genesis: 2, state: 7, entry: 8 } as const;
+const TAGS = {
+  leaf: 0,
+  innerNode: 1,
+  genesis: 2,
+  blockHeader: 5,
+  state: 7,
+  entry: 8,
+  charter: 13,
+  openingPayload: 14,
+} as const;
 
 const Pair = struct({ left: hash, right: hash });
 

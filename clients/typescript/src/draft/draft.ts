@@ -3,7 +3,7 @@ import { allowOnly, objectIn, objectsIn, printJson, textIn, textsIn } from '../c
 import { decode, encode } from '../codec/layout.ts';
 import type { Signer } from '../crypto/ed25519.ts';
 import { holds, wellFormed } from '../errors.ts';
-import { openFile } from '../files/proof-file.ts';
+import { handoversFor, openFile, withCarried } from '../files/proof-file.ts';
 import type { CallOptions, GranaryClient } from '../gateway/client.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { type Authorisation, authorise, authorises, Body, keyOf, Transaction } from '../ledger/transaction.ts';
@@ -60,7 +60,7 @@ export class Draft {
     const proofs = objectIn(file, 'proofs');
     // No field may be added, so nobody can put words into the file that its body does not say.
     allowOnly(file, 'format', 'network', 'body', 'signatures', 'proofs');
-    allowOnly(proofs, 'records');
+    allowOnly(proofs, 'records', 'handovers');
     const signatures = new Map<Hex, Hex>();
     for (const entry of objectsIn(file, 'signatures')) {
       allowOnly(entry, 'key', 'signature');
@@ -69,7 +69,7 @@ export class Draft {
       wellFormed(signature.length === 64 && !signatures.has(key), 'a signature is broken, or is given twice');
       signatures.set(key, toHex(signature));
     }
-    const proofBundle = new ProofBundle(genesis);
+    const proofBundle = new ProofBundle(withCarried(genesis, proofs));
     for (const proof of textsIn(proofs, 'records')) proofBundle.addRecord(fromBase64(proof));
     return new Draft(decode(Body, fromBase64(textIn(file, 'body'))), proofBundle, signatures);
   }
@@ -97,13 +97,13 @@ export class Draft {
 
   /** The file to pass on, which the `granary` command and a gateway read too. */
   toFile(): string {
-    const { genesis, recordProofs } = this.proofBundle;
+    const { genesis, recordProofs, seals } = this.proofBundle;
     const signatures = this.body.signers.flatMap((key) => {
       const signature = this.signatures.get(key);
       return signature === undefined ? [] : { key, signature: toBase64(fromHex(signature)) };
     });
     const body = toBase64(encode(Body, this.body));
-    const proofs = { records: recordProofs.map(toBase64) };
+    const proofs = { records: recordProofs.map(toBase64), ...handoversFor(genesis, seals) };
     return `${printJson({ format: FORMAT, network: genesis.network, body, signatures, proofs })}\n`;
   }
 }

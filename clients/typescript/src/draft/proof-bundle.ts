@@ -5,6 +5,7 @@ import type { Genesis } from '../ledger/genesis.ts';
 import type { HoldId } from '../ledger/operation.ts';
 import type { Account, Asset, Hold, RegisterRecord } from '../ledger/records.ts';
 import { checkRecord, RecordProof } from '../proof/register.ts';
+import type { Seal } from '../proof/seal.ts';
 
 /** No operation needs more than a hold, its four accounts, their assets and a book. A transaction has 32 at most. */
 const MAX_PROOFS = 8 * 32;
@@ -20,6 +21,7 @@ export class UnprovenError extends MalformedError {
 /** What a draft's proofs show of the ledger. Of two proofs of one thing, the first counts. */
 export class ProofBundle {
   readonly recordProofs: Uint8Array[] = [];
+  readonly seals: Seal[] = [];
   readonly #accountTimesMillis: number[] = [];
   readonly #known = new Map<string, RegisterRecord | undefined>();
 
@@ -41,6 +43,7 @@ export class ProofBundle {
       this.#accountTimesMillis.push(proof.seal.attestation.timeMillis);
     }
     this.recordProofs.push(bytes);
+    this.seals.push(proof.seal);
   }
 
   account(id: bigint): Account {

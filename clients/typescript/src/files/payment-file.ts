@@ -11,9 +11,9 @@ import { isSameKey } from '../ledger/id.ts';
 import type { Account } from '../ledger/records.ts';
 import { checkEntries } from '../proof/feed.ts';
 import { provenAccount, RecordProof } from '../proof/register.ts';
-import { checkSeal, type Trail } from '../proof/seal.ts';
-import { EntryProof, provenScale } from '../proof/statement.ts';
-import { checkShown, type FileVerdict, find, openFile } from './proof-file.ts';
+import { checkSeal, type Seal, type Trail } from '../proof/seal.ts';
+import { checkDates, EntryProof, provenScale, sealsOf } from '../proof/statement.ts';
+import { checkShown, type FileVerdict, find, handoversFor, openFile, withCarried } from './proof-file.ts';
 
 const FORMAT = 'granary-payment-2';
 
@@ -39,20 +39,25 @@ export interface PaymentFile {
 }
 
 /** Checks the text of a file from `granary receipt`, as `granary verify` does, with no network. */
-export function verifyPaymentFile(genesis: Genesis, text: string): FileVerdict<PaymentFile> {
+export function verifyPaymentFile(known: Genesis, text: string): FileVerdict<PaymentFile> {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT, text);
+    const shown = openFile(known, FORMAT, text);
+    const genesis = withCarried(known, objectIn(shown, 'proof'));
     const bytes = fromHex(textIn(objectIn(shown, 'proof'), 'payment'));
     const payment = checkPayment(genesis, bytes, trail);
     checkShown(shown, fields(genesis, payment, bytes));
     trail('every field of the file says what the proof shows');
-    return payment;
+    return { value: payment, genesis, seals: sealsOfPayment(bytes) };
   });
 }
 
 /** The text of a payee's receipt, which `granary verify` and the console can check. */
 export function writePaymentFile(genesis: Genesis, proof: Uint8Array): string {
   return `${printJson(fields(genesis, checkPayment(genesis, proof), proof))}\n`;
+}
+
+export function sealsOfPayment(proof: Uint8Array): Seal[] {
+  return sealsOf(decode(PaymentProof, proof));
 }
 
 export function checkPayment(genesis: Genesis, bytes: Uint8Array, trail?: Trail): PaymentFile {
@@ -62,13 +67,14 @@ export function checkPayment(genesis: Genesis, bytes: Uint8Array, trail?: Trail)
   trail?.(`account ${account.number} holds ${account.asset}`);
   if (proof.later !== undefined) {
     checkSeal(genesis, proof.later.seal);
-    checkEntries(proof.later.seal, proof.later.block, [proof.later.proven]);
+    checkEntries(genesis, proof.later.seal, proof.later.block, [proof.later.proven]);
   }
   const later = proof.later?.proven.entry;
   const start = proof.chain.reduceRight((head, entry) => {
     holds(entry.account === account.number && entryHash(entry) === head, 'bad-proof');
     return entry.previous;
   }, later?.previous ?? account.entries);
+  checkDates(genesis, proof);
   trail?.("the entries are an unbroken part of that account's chain");
 
   const last = proof.chain.at(-1);
@@ -106,6 +112,6 @@ function fields(
       position: BigInt(entry.position),
       time: instant(entry.timeMillis),
     })),
-    proof: { payment: toHex(proof) },
+    proof: { payment: toHex(proof), ...handoversFor(genesis, sealsOfPayment(proof)) },
   };
 }

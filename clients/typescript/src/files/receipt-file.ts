@@ -2,12 +2,13 @@ import { fromHex, toHex } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
 import { decode, encode } from '../codec/layout.ts';
+import { Signatures } from '../crypto/quorum.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { checkReceipt, type Outcome, ProvenResult, type Receipt } from '../proof/receipt.ts';
-import { ProvenBlock, Seal, Signatures } from '../proof/seal.ts';
+import { ProvenBlock, Seal } from '../proof/seal.ts';
 import { operationFields } from './operation-fields.ts';
-import { checkShown, type FileVerdict, find, openFile } from './proof-file.ts';
+import { checkShown, type FileVerdict, find, handoversFor, openFile, withCarried } from './proof-file.ts';
 
 const FORMAT = 'granary-receipt-2';
 
@@ -24,9 +25,10 @@ export interface ReceiptFile {
 }
 
 /** Checks the text of a receipt file, as `granary verify` does, with no network. */
-export function verifyReceiptFile(genesis: Genesis, text: string): FileVerdict<ReceiptFile> {
+export function verifyReceiptFile(known: Genesis, text: string): FileVerdict<ReceiptFile> {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT, text);
+    const shown = openFile(known, FORMAT, text);
+    const genesis = withCarried(known, objectIn(shown, 'proof'));
     const proof = (name: string) => fromHex(textIn(objectIn(shown, 'proof'), name));
     const transaction = Transaction.parse(proof('transaction'));
     const receipt: Receipt = {
@@ -41,7 +43,7 @@ export function verifyReceiptFile(genesis: Genesis, text: string): FileVerdict<R
     checkShown(shown, fields(genesis, transaction, receipt));
     trail('every field of the file says what the proof shows');
     const { height, timeMillis } = receipt.block.record;
-    return {
+    const value = {
       transaction,
       outcome,
       ...cautionOn(outcome, transaction.key.origin),
@@ -50,6 +52,7 @@ export function verifyReceiptFile(genesis: Genesis, text: string): FileVerdict<R
       timeMillis,
       receipt,
     };
+    return { value, genesis, seals: [receipt.seal] };
   });
 }
 
@@ -112,6 +115,7 @@ function fields(genesis: Genesis, transaction: Transaction, receipt: Receipt): J
       block: toHex(encode(ProvenBlock, block)),
       seal: toHex(encode(Seal, seal)),
       ...(displacement && { displacement: toHex(encode(Signatures, displacement)) }),
+      ...handoversFor(genesis, [seal]),
     },
   };
 }

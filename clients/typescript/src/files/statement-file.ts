@@ -1,34 +1,40 @@
 import { fromHex, toHex } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
-import { decode, encode, type Layout } from '../codec/layout.ts';
+import { decode, encode, type Layout, rest } from '../codec/layout.ts';
 import { holds, wellFormed } from '../errors.ts';
 import { formatAmount } from '../ledger/asset.ts';
 import { Entry } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
-import { checkStatement, type Position, type Statement, StatementProof } from '../proof/statement.ts';
+import { Handover } from '../ledger/handover.ts';
+import { checkStatement, type Position, type Statement, StatementProof, sealsOf } from '../proof/statement.ts';
 import { isStatementCsv } from './file-kind.ts';
-import { checkShown, type FileVerdict, find, openFile } from './proof-file.ts';
+import { checkShown, type FileVerdict, find, handoversFor, openFile, withCarried } from './proof-file.ts';
 
 const FORMAT = 'granary-statement-1';
 const CSV_HEADER =
   'row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,reference,proof';
 const COLUMNS = CSV_HEADER.split(',');
+/** The handovers lie back to back, in rows that hold nothing else, so that no cell outgrows a spreadsheet. */
+const HANDOVER_ROW = `handover${','.repeat(COLUMNS.length - 1)}0x`;
 
 /** What a statement file proves, and the height of the seal under which it does. */
 export type StatementFile = Statement & { readonly height: number };
 
 /** Checks the text of a statement file, JSON or CSV, as `granary verify` does, with no network. */
-export function verifyStatementFile(genesis: Genesis, text: string): FileVerdict<StatementFile> {
+export function verifyStatementFile(known: Genesis, text: string): FileVerdict<StatementFile> {
   return find((trail) => {
-    const lines = isStatementCsv(text) ? text.trim().split(/\r\n|\r|\n/) : undefined;
-    const shown = lines ?? openFile(genesis, FORMAT, text);
+    const lines = isStatementCsv(text) ? linesOf(text).filter((line) => !line.startsWith(HANDOVER_ROW)) : undefined;
+    const shown = lines ?? openFile(known, FORMAT, text);
+    const genesis = Array.isArray(shown)
+      ? known.withHandovers(handoversInCsv(text))
+      : withCarried(known, objectIn(shown, 'proof'));
     const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
     const statement = checkStatement(genesis, proof, trail);
     if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
     else checkShown(shown, jsonFields(genesis, statement, proof));
     trail('every field of the file says what the proof shows');
-    return { ...statement, height: proof.account.seal.attestation.height };
+    return { value: { ...statement, height: proof.account.seal.attestation.height }, genesis, seals: sealsOf(proof) };
   });
 }
 
@@ -37,8 +43,24 @@ export function writeStatementFile(genesis: Genesis, proof: Uint8Array, format: 
   const decoded = decode(StatementProof, proof);
   const statement = checkStatement(genesis, decoded);
   return format === 'csv'
-    ? `${csvLines(statement, decoded).join('\r\n')}\r\n`
+    ? `${[...csvLines(statement, decoded), ...handoverRows(genesis, decoded)].join('\r\n')}\r\n`
     : `${printJson(jsonFields(genesis, statement, decoded))}\n`;
+}
+
+function linesOf(text: string): string[] {
+  return text.trim().split(/\r\n|\r|\n/);
+}
+
+function handoverRows(genesis: Genesis, proof: StatementProof): string[] {
+  const cells = handoversFor(genesis, sealsOf(proof))
+    .handovers?.join('')
+    .match(/.{1,32000}/g);
+  return (cells ?? []).map((digits) => HANDOVER_ROW + digits);
+}
+
+function handoversInCsv(text: string): string[] {
+  const cells = linesOf(text).flatMap((line) => (line.startsWith(HANDOVER_ROW) ? line.slice(HANDOVER_ROW.length) : []));
+  return decode(rest(Handover), fromHex(cells.join(''))).map((handover) => toHex(encode(Handover, handover)));
 }
 
 function proofInJson(file: JsonObject): StatementProof {
@@ -60,7 +82,7 @@ function jsonFields(genesis: Genesis, statement: Statement, proof: StatementProo
     opening: positionFields(statement.opening, scale),
     closing: positionFields(statement.closing, scale),
     entries: statement.entries.map((entry) => entryFields(entry, scale)),
-    proof: { statement: toHex(encode(StatementProof, proof)) },
+    proof: { statement: toHex(encode(StatementProof, proof)), ...handoversFor(genesis, sealsOf(proof)) },
   };
 }
 

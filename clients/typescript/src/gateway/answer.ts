@@ -1,9 +1,10 @@
 import { decode } from '../codec/layout.ts';
-import type { ProofError } from '../errors.ts';
+import { Signatures } from '../crypto/quorum.ts';
+import { NoAnswerError, ProofError } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import type { TransactionKey } from '../ledger/id.ts';
 import { checkExpiry, checkReceipt, type Outcome, Receipt } from '../proof/receipt.ts';
-import { Signatures } from '../proof/seal.ts';
+import { isHistoric } from '../proof/seal.ts';
 import { proofIn, type Reply } from './link.ts';
 
 interface Saved {
@@ -11,6 +12,8 @@ interface Saved {
   readonly height: number;
   readonly position: number;
   readonly receipt: Receipt;
+  /** Set if the seal is over 30 s old, so that its keys may have retired without the client's knowledge. */
+  readonly historic?: true;
 }
 
 /** What a proof says became of a transaction. Each is final. */
@@ -37,7 +40,7 @@ export function answerIn(genesis: Genesis, key: TransactionKey, reply: Reply): P
   const absence = proofIn(result, 'absence');
   if (absence !== undefined) {
     const executors = decode(Signatures, absence);
-    checkExpiry(genesis, key, executors);
+    requirePresent(epochOfExpiry(genesis, key, executors) < genesis.epoch.number);
     return { status: 'expired', key, executors };
   }
   const proof = proofIn(result);
@@ -48,6 +51,24 @@ export function answerIn(genesis: Genesis, key: TransactionKey, reply: Reply): P
     ...(displacement && { displacement: decode(Signatures, displacement) }),
   };
   const outcome = checkReceipt(genesis, key, receipt);
+  requirePresent(isHistoric(genesis, [receipt.seal]));
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
   return outcome === 'settled' ? { status: outcome, ...saved } : { status: 'refused', outcome, ...saved };
+}
+
+/** Retired keys may have made a proof of an ended epoch. But it is no lie, since the gateway may not have heard of the end. */
+export function requirePresent(historic = false): void {
+  if (historic) throw new NoAnswerError('its proof is of an epoch that has ended');
+}
+
+/** An absence names no epoch, so only its signatures tell. */
+function epochOfExpiry(genesis: Genesis, key: TransactionKey, executors: Signatures): number {
+  for (let number = genesis.epoch.number; ; number--) {
+    try {
+      checkExpiry(genesis, key, executors, genesis.epochAt(number));
+      return number;
+    } catch (error) {
+      if (number === 0 || !(error instanceof ProofError)) throw error;
+    }
+  }
 }

@@ -3,19 +3,21 @@ import { instant } from '../codec/instant.ts';
 import { printJson } from '../codec/json.ts';
 import { encode, i64 } from '../codec/layout.ts';
 import { holds, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
-import { checkPayment, type PaymentFile } from '../files/payment-file.ts';
+import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
 import { type AssetId, formatAmount } from '../ledger/asset.ts';
 import type { Entry } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
-import { TransactionKey } from '../ledger/id.ts';
+import { TransactionKey, windowOf } from '../ledger/id.ts';
 import type { HoldId } from '../ledger/operation.ts';
 import { type Account, type Asset, emptyBook, type Hold, type MemberBook, RecordKey } from '../ledger/records.ts';
 import type { Transaction } from '../ledger/transaction.ts';
 import type { FeedPage } from '../proof/feed.ts';
 import { type Reading, verifyFeedPage, verifyRecord } from '../proof/offline.ts';
+import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
-import { type Answer, answerIn } from './answer.ts';
+import { type Answer, answerIn, requirePresent } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
+import { askAcrossEpochs } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
 import { Link, pause, proofIn, type Question, type Reply } from './link.ts';
 import { type Period, statementIn } from './statement-reply.ts';
@@ -205,15 +207,38 @@ export class GranaryClient {
       const value = checkPayment(this.genesis, proof);
       const isAsked = ({ account, sequence }: Entry) => account === entry.account && sequence === entry.sequence;
       holds(value.entries.some(isAsked), 'wrong-subject', 'the receipt is of another entry');
+      requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
       requireAtFloor(value.height, floor);
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
     const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${floor}`;
-    const read = await within(options, (deadline) => this.#link.ask({ about, path, believe }, deadline));
+    const read = await within(options, (deadline) => this.#ask({ about, path, believe }, deadline));
     // A later entry can prove the transaction's entries beside an account that was read before them.
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
+  }
+
+  #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
+    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  }
+
+  #askOutcome<T extends Answer | KeyedAnswer>(question: Question<T>, signal: AbortSignal): Promise<T> {
+    const believe = async (reply: Reply) => {
+      const { epoch, timing } = this.genesis;
+      const answer: T | undefined = await question.believe(reply);
+      if (answer?.status === 'expired' && epoch.number > 0) {
+        // Executors can vouch for an expiry only if their epoch outlasted the window. A fresh seal shows that it did.
+        const { timeMillis } = await this.book(0, { signal });
+        requirePresent(this.genesis.epoch !== epoch);
+        if (timeMillis <= windowOf(answer.key.id, timing).closesMillis)
+          throw new NoAnswerError("the id's window is still open");
+      }
+      const isOld =
+        answer && 'receipt' in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
+      return isOld ? { ...answer, historic: true } : answer;
+    };
+    return this.#ask({ ...question, believe }, signal);
   }
 
   async #keyed(
@@ -221,7 +246,7 @@ export class GranaryClient {
     question: (deadline: AbortSignal) => Promise<Question<KeyedAnswer>>,
   ): Promise<KeyedAnswer> {
     try {
-      const answer = await within(options, async (deadline) => this.#link.ask(await question(deadline), deadline));
+      const answer = await within(options, async (deadline) => this.#askOutcome(await question(deadline), deadline));
       if ('height' in answer) await this.#floor.raise(answer.height);
       return answer;
     } catch (cause) {
@@ -263,15 +288,14 @@ export class GranaryClient {
     const believe = (reply: Reply) => {
       const read = verify(reply);
       if (read === undefined) return undefined;
+      requirePresent(read.historic);
       requireAtFloor(read.height, floor);
       // No lie: the ledger may be standing still, or our clock may be wrong.
       if (read.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
       return read;
     };
     const atFloor = `${path}${path.includes('?') ? '&' : '?'}floor=${floor}`;
-    const read = await within(options, (deadline) =>
-      this.#link.ask({ about, path: atFloor, believe, maxBytes }, deadline),
-    );
+    const read = await within(options, (deadline) => this.#ask({ about, path: atFloor, believe, maxBytes }, deadline));
     await this.#floor.raise(read.height);
     return read;
   }
@@ -280,7 +304,7 @@ export class GranaryClient {
     const about = `transaction ${key.id}`;
     const believe = (reply: Reply) => answerIn(this.genesis, key, reply);
     try {
-      const answer = await within(options, (deadline) => this.#link.ask({ ...request, about, believe }, deadline));
+      const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
       if (answer.status !== 'expired') await this.#floor.raise(answer.height);
       return answer;
     } catch (cause) {

@@ -23,7 +23,7 @@ export interface Question<T> {
    * Finds the proof in a reply and verifies it. It returns undefined if there is none, throws a verdict if it is false,
    * and throws NoAnswerError if it is true but will not do.
    */
-  believe(reply: Reply): T | undefined;
+  believe(reply: Reply): T | undefined | Promise<T | undefined>;
 }
 
 /** HTTP to one gateway. A query is answered only by a response that carries a proof. */
@@ -58,8 +58,8 @@ export class Link {
   }
 
   async #askOnce<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
-    const { status, reply } = await this.#exchange(question, deadline);
-    const answer = question.believe(reply);
+    const { status, reply } = await this.exchange(question, deadline);
+    const answer = await question.believe(reply);
     if (answer !== undefined) return answer;
     const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
     throw new NoAnswerError(
@@ -68,7 +68,11 @@ export class Link {
     );
   }
 
-  async #exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }: Question<unknown>, signal: AbortSignal) {
+  /** Sends a request once, and believes nothing. */
+  async exchange(
+    { path, body, headers: own, maxBytes = MAX_REPLY_BYTES }: Omit<Question<unknown>, 'about' | 'believe'>,
+    signal: AbortSignal,
+  ) {
     const headers = { ...own, ...this.#authorization };
     const request =
       body === undefined

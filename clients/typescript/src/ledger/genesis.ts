@@ -26,25 +26,15 @@ import {
 } from '../codec/layout.ts';
 import { verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
-import { wellFormed } from '../errors.ts';
+import type { Committee } from '../crypto/quorum.ts';
+import { holds, wellFormed } from '../errors.ts';
+import { Epoch, followHandovers, RecordLimits, type StatementKind } from './epoch.ts';
+import { Seats } from './handover.ts';
 
 const VERSION = 2;
-const EPOCH = 0;
 const OWN_LANE = -1;
 const MAX_RECORDS = 1_000_000_000;
 const DAY_MILLIS = 86_400_000;
-const STATEMENT_KINDS = {
-  transactions: 1,
-  vote: 4,
-  attestation: 5,
-  absence: 6,
-  genesis: 7,
-  displacement: 9,
-  claims: 11,
-} as const;
-
-export type StatementKind = keyof typeof STATEMENT_KINDS;
-
 const Timing = struct({
   idWindowMillis: count,
   idSkewMillis: count,
@@ -56,12 +46,6 @@ export type Timing = ValueOf<typeof Timing>;
 
 const Member = struct({ name: text(i32), clientKey: publicKey });
 export type Member = ValueOf<typeof Member>;
-
-const Seats = list(u16, struct({ member: u16, key: publicKey }));
-type Seats = ValueOf<typeof Seats>;
-
-const RecordLimits = struct({ accounts: i32, holds: i32 });
-export type RecordLimits = ValueOf<typeof RecordLimits>;
 
 /** Each list is as long as that of the members, and has no count of its own. So this can be hashed, but not read back. */
 const Capacity = struct({ perSecond: i32, reservations: rest(i32), dispersers: rest(i32), limits: rest(RecordLimits) });
@@ -82,35 +66,28 @@ const Founding = struct({
 });
 type Founding = ValueOf<typeof Founding>;
 
-export interface Committee {
-  readonly keys: readonly Hex[];
-  /** How many signatures make a finalization, a seal, or the proof of an expiry. */
-  readonly quorum: number;
-}
-
-/** The founding record, and the only thing that this package takes on trust. Never fetch it from a gateway. */
+/**
+ * The founding record, and the only thing that this package takes on trust. Never fetch it from a gateway. It also keeps
+ * the handovers that have been verified against it, so whatever a client learns serves all who share the object.
+ */
 export class Genesis {
   /** The hash that names the network. */
   readonly network: Hex;
   readonly name: string;
   readonly createdMillis: number;
   readonly timing: Timing;
-  readonly members: readonly Member[];
-  /** For each member, how many accounts and active holds it may have. */
-  readonly limits: readonly RecordLimits[];
-  readonly ordering: Committee;
-  readonly execution: Committee;
+  readonly #founding: Founding;
+  #epochs: readonly Epoch[];
 
   private constructor(founding: Founding) {
-    const { ordering, execution } = founding;
     this.network = hashOf('genesis', Founding, founding);
     this.name = founding.name;
     this.createdMillis = founding.createdMillis;
     this.timing = founding.timing;
-    this.members = founding.members;
-    this.limits = founding.capacity.limits;
-    this.ordering = committee(ordering, ordering.length - Math.floor((ordering.length - 1) / 3));
-    this.execution = committee(execution, Math.floor(execution.length / 3) + 1);
+    this.#founding = founding;
+    const members = founding.members.map((member) => ({ ...member, governanceKey: member.clientKey }));
+    const terms = { ...founding, members, parameters: encode(Capacity, founding.capacity) };
+    this.#epochs = [Epoch.first(this.network, founding.createdMillis, terms)];
   }
 
   /** Reads the text of `genesis.json`, and refuses it unless every member has signed it. */
@@ -137,25 +114,59 @@ export class Genesis {
     return { genesis, missing: missing.map((member) => member.name) };
   }
 
+  /** The newest epoch that is known. */
+  get epoch(): Epoch {
+    return this.epochAt(this.#epochs.length - 1);
+  }
+
+  get members(): readonly Member[] {
+    return this.epoch.members;
+  }
+
+  /** For each member, how many accounts and active holds it may have. */
+  get limits(): readonly RecordLimits[] {
+    return this.epoch.limits;
+  }
+
+  get ordering(): Committee {
+    return this.epoch.ordering;
+  }
+
+  get execution(): Committee {
+    return this.epoch.execution;
+  }
+
+  /** The verified handovers, in order. Keep them for `learn`, so that a later process cannot be shown an ended epoch. */
+  get handovers(): Hex[] {
+    return this.#epochs.flatMap((epoch) => epoch.handover ?? []);
+  }
+
+  epochAt(number: number): Epoch {
+    const epoch = this.#epochs[number];
+    holds(epoch !== undefined, 'unknown-epoch');
+    return epoch;
+  }
+
+  /** Verifies handovers from any source, and keeps those that are new. If one is false it throws, and keeps none. */
+  learn(handovers: readonly Hex[]): void {
+    this.#epochs = followHandovers(this.#epochs, handovers);
+  }
+
+  /** Returns a copy that has learnt these handovers too. */
+  withHandovers(handovers: readonly Hex[]): Genesis {
+    const copy = new Genesis(this.#founding);
+    copy.#epochs = followHandovers(this.#epochs, handovers);
+    return copy;
+  }
+
   /** The first four bytes of the network, with which every transaction begins. */
   get networkTag(): Hex {
     return this.network.slice(0, 8);
   }
 
   bytesToSign<T>(kind: StatementKind, layout: Layout<T>, statement: NoInfer<T>): Uint8Array {
-    const signed = struct({ kind: u8, version: u8, network: hash, epoch: count, statement: layout });
-    return encode(signed, {
-      kind: STATEMENT_KINDS[kind],
-      version: VERSION,
-      network: this.network,
-      epoch: EPOCH,
-      statement,
-    });
+    return this.epochAt(0).bytesToSign(kind, layout, statement);
   }
-}
-
-function committee(seats: Seats, quorum: number): Committee {
-  return { keys: seats.map((seat) => seat.key), quorum };
 }
 
 function readFounding(file: JsonObject): Founding {

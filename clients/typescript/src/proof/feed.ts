@@ -4,7 +4,7 @@ import { holds } from '../errors.ts';
 import { Entry, entryHash } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { checkRecord, RecordProof } from './register.ts';
-import { checkBlock, ProvenBlock, type Seal } from './seal.ts';
+import { checkBlock, isAnachronism, ProvenBlock, type Seal } from './seal.ts';
 
 const PAGE_ENTRIES = 1024;
 
@@ -35,7 +35,9 @@ export interface FeedPage {
 export function checkFeed(genesis: Genesis, member: number, cursor: number, proof: FeedProof): FeedPage {
   holds(proof.member === member && proof.cursor === cursor, 'wrong-subject', 'it is another page of a feed');
   const length = checkRecord(genesis, { type: 'book', member }, proof.book)?.entries ?? 0;
-  const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
+  const entries = proof.blocks.flatMap((proven) =>
+    checkEntries(genesis, proof.book.seal, proven.block, proven.entries),
+  );
   const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
   holds(areInSequence, 'false-entries');
   // The member's book says how long its feed is, so a tail that is withheld shows too.
@@ -45,10 +47,16 @@ export function checkFeed(genesis: Genesis, member: number, cursor: number, proo
 }
 
 /** The seal must have been checked. */
-export function checkEntries(seal: Seal, block: ProvenBlock, proven: readonly ProvenEntry[]): Entry[] {
-  checkBlock(seal, block);
+export function checkEntries(
+  genesis: Genesis,
+  seal: Seal,
+  block: ProvenBlock,
+  proven: readonly ProvenEntry[],
+): Entry[] {
+  checkBlock(genesis, seal, block);
   return proven.map(({ entry, index, path }) => {
     holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, 'bad-proof');
+    holds(!isAnachronism(genesis, entry.timeMillis, block.record.timeMillis), 'bad-proof');
     return entry;
   });
 }

@@ -5,8 +5,8 @@ import type { Genesis } from '../ledger/genesis.ts';
 import type { Account, RecordKey, RecordUnder } from '../ledger/records.ts';
 import { checkFeed, type FeedPage, FeedProof } from './feed.ts';
 import { checkRecord, RecordProof } from './register.ts';
-import type { Seal } from './seal.ts';
-import { checkStatement, type Statement, StatementProof } from './statement.ts';
+import { isHistoric, type Seal } from './seal.ts';
+import { checkStatement, type Statement, StatementProof, sealsOf } from './statement.ts';
 
 /** What was so at one height, and the proof of it, which anybody can check with the genesis file. */
 export interface Reading<T> {
@@ -15,6 +15,8 @@ export interface Reading<T> {
   readonly timeMillis: number;
   readonly seal: Seal;
   readonly proof: Uint8Array;
+  /** Set if the proof rests on keys that have retired. A client gives no such reading. */
+  readonly historic?: true;
 }
 
 /** @param proof its bytes, or those in base64. Throws ProofError or MalformedError unless it holds. */
@@ -34,7 +36,7 @@ export function verifyRecord<K extends RecordKey>(
 ): Reading<RecordUnder<K> | undefined> {
   const bytes = bytesOf(proof);
   const decoded = decode(RecordProof, bytes);
-  return reading(checkRecord(genesis, key, decoded), decoded.seal, bytes);
+  return reading(genesis, checkRecord(genesis, key, decoded), decoded.seal, bytes);
 }
 
 export function verifyFeedPage(
@@ -45,18 +47,25 @@ export function verifyFeedPage(
 ): Reading<FeedPage> {
   const bytes = bytesOf(proof);
   const decoded = decode(FeedProof, bytes);
-  return reading(checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes);
+  return reading(genesis, checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes);
 }
 
 /** Whose statement it is, and of what period, is for the caller to look at. */
 export function verifyStatement(genesis: Genesis, proof: Uint8Array | string): Reading<Statement> {
   const bytes = bytesOf(proof);
   const decoded = decode(StatementProof, bytes);
-  return reading(checkStatement(genesis, decoded), decoded.account.seal, bytes);
+  return reading(genesis, checkStatement(genesis, decoded), decoded.account.seal, bytes, sealsOf(decoded));
 }
 
-function reading<T>(value: T, seal: Seal, proof: Uint8Array): Reading<T> {
-  return { value, height: seal.attestation.height, timeMillis: seal.attestation.timeMillis, seal, proof };
+function reading<T>(genesis: Genesis, value: T, seal: Seal, proof: Uint8Array, all = [seal]): Reading<T> {
+  return {
+    value,
+    height: seal.attestation.height,
+    timeMillis: seal.attestation.timeMillis,
+    seal,
+    proof,
+    ...(isHistoric(genesis, all) && { historic: true }),
+  };
 }
 
 function bytesOf(proof: Uint8Array | string): Uint8Array {

@@ -1,10 +1,11 @@
 import { i32, oneOf, struct, type ValueOf } from '../codec/layout.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { Path, rootFrom } from '../crypto/merkle.ts';
+import { checkQuorum, type Signatures } from '../crypto/quorum.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { isSameKey, TransactionKey, windowOf } from '../ledger/id.ts';
-import { checkBlock, checkQuorum, checkSeal, ProvenBlock, Seal, type Signatures, type Trail } from './seal.ts';
+import { checkBlock, checkSeal, epochOf, isAnachronism, ProvenBlock, Seal, type Trail } from './seal.ts';
 
 /** How a transaction ended. Every outcome is final, and all but the first are refusals that changed nothing. */
 export const Outcome = oneOf('outcome', 0, [
@@ -59,10 +60,12 @@ export type Receipt = ValueOf<typeof Receipt> & { readonly displacement?: Signat
 export function checkReceipt(genesis: Genesis, key: TransactionKey, receipt: Receipt, trail?: Trail): Outcome {
   const { proven, block, seal, displacement } = receipt;
   checkSeal(genesis, seal, trail);
-  checkBlock(seal, block);
+  checkBlock(genesis, seal, block);
   trail?.(`block ${block.record.height} is in the history under that state`);
   const root = rootFrom(proven.path, hashOf('leaf', Result, proven.result), proven.position, block.record.results);
   holds(root === block.record.resultsRoot, 'bad-proof');
+  const { opensMillis } = windowOf(proven.result.key.id, genesis.timing);
+  holds(!isAnachronism(genesis, opensMillis, block.record.timeMillis), 'bad-proof');
   trail?.(`the result is at position ${proven.position} of that block`);
 
   const { key: shown, outcome } = proven.result;
@@ -80,12 +83,13 @@ export function checkReceipt(genesis: Genesis, key: TransactionKey, receipt: Rec
     seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
   holds(isOfRival, 'wrong-subject', wrongSubject);
   trail?.('another transaction used this id, whose window has closed');
-  checkQuorum(genesis.execution, genesis.bytesToSign('displacement', TransactionKey, key), displacement);
+  const epoch = genesis.epochAt(epochOf(seal));
+  checkQuorum(epoch.execution, epoch.bytesToSign('displacement', TransactionKey, key), displacement);
   trail?.(`${displacement.length} executors signed that this transaction has no result of its own`);
   return 'conflict';
 }
 
 /** Checks that more than a third of the executors, and so an honest one, signed that it never ran and never will. */
-export function checkExpiry(genesis: Genesis, key: TransactionKey, executors: Signatures): void {
-  checkQuorum(genesis.execution, genesis.bytesToSign('absence', TransactionKey, key), executors);
+export function checkExpiry(genesis: Genesis, key: TransactionKey, executors: Signatures, epoch = genesis.epoch): void {
+  checkQuorum(epoch.execution, epoch.bytesToSign('absence', TransactionKey, key), executors);
 }

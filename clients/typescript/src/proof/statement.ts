@@ -7,7 +7,7 @@ import type { Genesis } from '../ledger/genesis.ts';
 import type { Account } from '../ledger/records.ts';
 import { checkEntries, ProvenEntry } from './feed.ts';
 import { checkRecord, provenAccount, RecordProof } from './register.ts';
-import { checkSeal, ProvenBlock, Seal, type Trail } from './seal.ts';
+import { checkSeal, isAnachronism, ProvenBlock, Seal, type Trail } from './seal.ts';
 
 export const EntryProof = struct({ proven: ProvenEntry, block: ProvenBlock, seal: Seal });
 
@@ -53,12 +53,26 @@ export function checkStatement(genesis: Genesis, proof: StatementProof, trail?: 
   const later = checkEnd(genesis, account, proof);
   trail?.(later ? "the account's next entry lies after the period" : 'the account has had no entry since the period');
   checkChain(proof, later?.previous ?? account.entries);
+  checkDates(genesis, proof);
   trail?.('the entries form an unbroken chain from there back to before the period');
 
   const entries = chain.filter((entry) => entry.timeMillis >= fromMillis);
   const { balance, held } = chain.at(-1) ?? (later ? before(later) : account);
   const closing = { balance, held };
   return { account, scale, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
+}
+
+/** What a statement and a payee's receipt have in common. */
+type ChainProof = Pick<StatementProof, 'account' | 'asset' | 'chain' | 'later'>;
+
+export function sealsOf({ account, asset, later }: ChainProof): Seal[] {
+  return [account.seal, asset.seal, ...(later ? [later.seal] : [])];
+}
+
+/** No entry may be dated after the seal from which the chain hangs. */
+export function checkDates(genesis: Genesis, { account, chain, later }: ChainProof): void {
+  const { timeMillis } = (later ?? account).seal.attestation;
+  holds(!chain.some((entry) => isAnachronism(genesis, entry.timeMillis, timeMillis)), 'false-entries');
 }
 
 export function provenScale(genesis: Genesis, id: AssetId, proof: RecordProof): number {
@@ -76,7 +90,7 @@ function checkEnd(genesis: Genesis, account: Account, { later, toMillis, account
   const { entry } = later.proven;
   holds(entry.account === account.number && entry.timeMillis >= toMillis, 'bad-proof');
   checkSeal(genesis, later.seal);
-  checkEntries(later.seal, later.block, [later.proven]);
+  checkEntries(genesis, later.seal, later.block, [later.proven]);
   return entry;
 }
 

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 import { decode, encode, type Layout } from '../../src/codec/layout.ts';
+import { Signatures } from '../../src/crypto/quorum.ts';
 import {
   type Fault,
   fromBase64,
@@ -14,7 +15,6 @@ import {
 import { FeedProof } from '../../src/proof/feed.ts';
 import { Receipt } from '../../src/proof/receipt.ts';
 import { RecordProof } from '../../src/proof/register.ts';
-import { Signatures } from '../../src/proof/seal.ts';
 import { StatementProof } from '../../src/proof/statement.ts';
 import { type Fields, type Lie, startLyingProxy, truthAt } from './lying-proxy.ts';
 import {

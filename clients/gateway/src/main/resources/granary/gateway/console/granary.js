@@ -257,6 +257,11 @@ var EXPLANATIONS = {
   "stale-read": "the answer is older than what the reader has seen",
   "false-entries": "an entry was dropped, repeated or invented",
   "withheld-entries": "the entries stop short of all that there are",
+  "unknown-epoch": "it is of an epoch whose handover is missing",
+  "wrong-epoch": "it was signed with the keys of one epoch, and is about another",
+  "bad-charter": "the opening block's amendment cannot be enacted",
+  "broken-chain": "the blocks do not form a chain",
+  "rival-handover": "two handovers open one epoch with different blocks, so retired keys have been misused",
   misreported: "what the answer says is not what its proof shows"
 };
 var ProofError = class extends GranaryError {
@@ -2826,41 +2831,17 @@ function safeMemo(memo) {
   return text2 === void 0 ? `\\x{${toHex(memo)}}` : safeText(text2);
 }
 
-// src/files/proof-file.ts
-function find(check) {
-  const passed = [];
-  try {
-    return { genuine: true, value: check((words2) => passed.push(words2)), passed };
-  } catch (error) {
-    if (!isVerdict(error)) throw error;
-    return { genuine: false, reason: safeText(error.message), passed };
-  }
-}
-function openFile(genesis, format, text2) {
-  const shown = parseJson(text2);
-  wellFormed(textIn(shown, "format") === format, `the format is not ${format}`);
-  wellFormed(textIn(shown, "network") === genesis.network, "it names another network");
-  return shown;
-}
-function checkShown(shown, proven, field = "") {
-  holds(shown !== void 0, "misreported", `"${field}" is missing`);
-  holds(proven !== void 0, "misreported", `"${field}" is not something that the proof shows`);
-  if (Array.isArray(shown) && Array.isArray(proven)) {
-    for (let at = 0; at < Math.max(shown.length, proven.length); at++) {
-      checkShown(shown[at], proven[at], `${field}[${at}]`);
-    }
-  } else if (isObject(shown) && isObject(proven)) {
-    const [mine, theirs] = [new Map(Object.entries(proven)), new Map(Object.entries(shown))];
-    for (const name of /* @__PURE__ */ new Set([...mine.keys(), ...theirs.keys()])) {
-      checkShown(theirs.get(name), mine.get(name), field === "" ? name : `${field}.${name}`);
-    }
-  } else if (shown !== proven) {
-    holds(false, "misreported", `"${field}" is ${printJson(shown)}, but the proof shows ${printJson(proven)}`);
-  }
-}
-
 // src/crypto/hash.ts
-var TAGS = { leaf: 0, innerNode: 1, genesis: 2, state: 7, entry: 8 };
+var TAGS = {
+  leaf: 0,
+  innerNode: 1,
+  genesis: 2,
+  blockHeader: 5,
+  state: 7,
+  entry: 8,
+  charter: 13,
+  openingPayload: 14
+};
 var Pair = struct({ left: hash, right: hash });
 var ZERO_HASH = "00".repeat(32);
 function hashOf(domain, layout, value) {
@@ -2909,6 +2890,197 @@ function half(index) {
 }
 function neighbourOf(index) {
   return index % 2 === 0 ? index + 1 : index - 1;
+}
+
+// src/crypto/quorum.ts
+var REMEMBERED_SIGNATURES = 1024;
+var Signatures = checked(
+  list(u16, struct({ signer: u16, signature })),
+  (entries) => entries.length <= 255 && entries.every(({ signer }, at) => signer > (entries[at - 1]?.signer ?? -1)),
+  "signers must be distinct and in rising order"
+);
+var knownValid = /* @__PURE__ */ new Set();
+function checkQuorum(committee, message, signatures) {
+  holds(signatures.length >= committee.quorum, "too-few-signatures");
+  const messageHex = toHex(message);
+  for (const entry of signatures) {
+    const key = committee.keys[entry.signer];
+    holds(key !== void 0, "unknown-signer");
+    const claim = key + messageHex + entry.signature;
+    holds(knownValid.has(claim) || verifySignature(key, message, entry.signature), "bad-signature");
+    if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
+    knownValid.add(claim);
+  }
+}
+
+// src/ledger/handover.ts
+var VIEWS_PER_EPOCH = 2n ** 40n;
+function epochOfView(view) {
+  return view < 0n ? -1 : Number(view / VIEWS_PER_EPOCH);
+}
+var BlockHeader = struct({
+  view: i64,
+  height: count,
+  parentView: i64,
+  parent: hash,
+  timeMillis: count,
+  payload: hash
+});
+var Vote = struct({
+  choice: oneOf("kind of vote", 1, ["notarize", "nullify", "finalize"]),
+  view: checked(i64, (view) => view > 0n && view < 2n ** 60n, "no such view"),
+  block: hash
+});
+var Seats = checked(
+  list(u16, struct({ member: u16, key: publicKey })),
+  (seats) => seats.length >= 4 && seats.length <= 255,
+  "a layer needs between 4 and 255 nodes"
+);
+var Terms = struct({
+  version: u8,
+  members: list(u16, struct({ name: text(i32), clientKey: publicKey, governanceKey: publicKey })),
+  ordering: Seats,
+  storage: Seats,
+  execution: Seats,
+  parameters: bytes(i32)
+});
+var Charter = struct({
+  network: hash,
+  epoch: count,
+  previousOpening: hash,
+  deadlineMillis: i64,
+  terms: Terms
+});
+var Opening = struct({ charter: Charter, members: Signatures, carried: bytes(i32) });
+var OpeningEcho = struct({ round: i32, block: hash });
+var Handover = struct({
+  header: BlockHeader,
+  opening: Opening,
+  kind: oneOf("kind of handover", 1, ["ordered"]),
+  vote: Vote,
+  orderers: Signatures,
+  executors: Signatures
+});
+
+// src/proof/seal.ts
+var Attestation = struct({
+  height: count,
+  block: hash,
+  timeMillis: count,
+  stateRoot: hash,
+  resultsRoot: hash
+});
+var StateSummary = struct({ records: i32, registerRoot: hash, historyRoot: hash });
+var Signed = struct({
+  attestation: Attestation,
+  executors: Signatures,
+  vote: Vote,
+  orderers: Signatures,
+  state: StateSummary
+});
+var Seal = {
+  read(input) {
+    const signed = Signed.read(input);
+    return epochOf(signed) === 0 ? signed : { ...signed, header: BlockHeader.read(input) };
+  },
+  write(seal, output) {
+    Signed.write(seal, output);
+    if (seal.header) BlockHeader.write(seal.header, output);
+  }
+};
+function epochOf(seal) {
+  return epochOfView(seal.vote.view);
+}
+function isHistoric(genesis, seals) {
+  return seals.some((seal) => epochOf(seal) < genesis.epoch.number);
+}
+var BlockRecord = struct({
+  height: count,
+  block: hash,
+  timeMillis: count,
+  results: i32,
+  resultsRoot: hash,
+  entries: i32,
+  entriesRoot: hash
+});
+var ProvenBlock = struct({ record: BlockRecord, path: Path });
+function checkSeal(genesis, seal, trail) {
+  const { attestation, executors, vote, orderers } = seal;
+  holds(hashOf("state", StateSummary, seal.state) === attestation.stateRoot, "bad-proof");
+  const epoch = genesis.epochAt(epochOf(seal));
+  const isAfterStart = epoch.number === 0 || precedes(epoch.opening, attestation);
+  const isBeforeEnd = epoch === genesis.epoch || precedes(attestation, genesis.epochAt(epoch.number + 1).opening);
+  holds(isAfterStart && isBeforeEnd, "wrong-epoch");
+  checkQuorum(epoch.execution, epoch.bytesToSign("attestation", Attestation, attestation), executors);
+  trail?.(
+    `${executors.length} of ${epoch.execution.keys.length} executors signed the state at height ${attestation.height}`
+  );
+  holds(vote.choice === "finalize" && vote.block === attestation.block, "not-finalized");
+  if (epoch.number > 0) checkHeader(seal);
+  checkQuorum(epoch.ordering, epoch.bytesToSign("vote", Vote, vote), orderers);
+  trail?.(`${orderers.length} of ${epoch.ordering.keys.length} orderers made that block final`);
+}
+function precedes(earlier, later) {
+  return earlier.height < later.height && earlier.timeMillis < later.timeMillis;
+}
+function checkHeader({ attestation, header, vote }) {
+  holds(
+    header !== void 0 && hashOf("blockHeader", BlockHeader, header) === attestation.block && header.height === attestation.height && header.timeMillis === attestation.timeMillis && header.view % VIEWS_PER_EPOCH !== 0n,
+    "not-finalized"
+  );
+  holds(epochOfView(header.view) === epochOfView(vote.view), "wrong-epoch");
+}
+function isAnachronism(genesis, timeMillis, blockMillis) {
+  return timeMillis > blockMillis && genesis.epoch.number > 0;
+}
+function checkBlock(genesis, seal, { record, path }) {
+  const root = rootFrom(path, hashOf("leaf", BlockRecord, record), record.height - 1, seal.attestation.height);
+  holds(
+    root === seal.state.historyRoot && !isAnachronism(genesis, record.timeMillis, seal.attestation.timeMillis),
+    "bad-proof"
+  );
+}
+
+// src/files/proof-file.ts
+function find(check) {
+  const passed = [];
+  try {
+    const { value, genesis, seals } = check((words2) => passed.push(words2));
+    return { genuine: true, value, ...isHistoric(genesis, seals) && { historic: true }, passed };
+  } catch (error) {
+    if (!isVerdict(error)) throw error;
+    return { genuine: false, reason: safeText(error.message), passed };
+  }
+}
+function openFile(genesis, format, text2) {
+  const shown = parseJson(text2);
+  wellFormed(textIn(shown, "format") === format, `the format is not ${format}`);
+  wellFormed(textIn(shown, "network") === genesis.network, "it names another network");
+  return shown;
+}
+function withCarried(genesis, proof) {
+  return proof.handovers === void 0 ? genesis : genesis.withHandovers(textsIn(proof, "handovers"));
+}
+function handoversFor(genesis, seals) {
+  const handovers = genesis.handovers.slice(0, Math.max(0, ...seals.map(epochOf)));
+  return handovers.length === 0 ? {} : { handovers };
+}
+function checkShown(shown, proven, field = "") {
+  holds(shown !== void 0, "misreported", `"${field}" is missing`);
+  holds(proven !== void 0, "misreported", `"${field}" is not something that the proof shows`);
+  if (Array.isArray(shown) && Array.isArray(proven)) {
+    for (let at = 0; at < Math.max(shown.length, proven.length); at++) {
+      checkShown(shown[at], proven[at], `${field}[${at}]`);
+    }
+  } else if (isObject(shown) && isObject(proven)) {
+    const [mine, theirs] = [new Map(Object.entries(proven)), new Map(Object.entries(shown))];
+    for (const name of /* @__PURE__ */ new Set([...mine.keys(), ...theirs.keys()])) {
+      if (field === "proof" && name === "handovers") continue;
+      checkShown(theirs.get(name), mine.get(name), field === "" ? name : `${field}.${name}`);
+    }
+  } else if (shown !== proven) {
+    holds(false, "misreported", `"${field}" is ${printJson(shown)}, but the proof shows ${printJson(proven)}`);
+  }
 }
 
 // src/ledger/claim.ts
@@ -3079,7 +3251,7 @@ var Authorisation = checked(
   ({ index, bodies }) => index < bodies && bodies <= MAX_BODIES,
   "one signature covers 1 to 128 transactions"
 );
-var Signed = {
+var Signed2 = {
   read(input) {
     const body = Body.read(input);
     const length = body.signers.length + (body.claim ? 1 : 0);
@@ -3106,14 +3278,14 @@ var Transaction = class _Transaction {
   constructor(encoded) {
     wellFormed(encoded.length <= MAX_BYTES2, `a transaction has at most ${MAX_BYTES2} bytes`);
     this.#bytes = Uint8Array.from(encoded);
-    ({ body: this.body, authorisations: this.authorisations } = decode(Signed, encoded));
+    ({ body: this.body, authorisations: this.authorisations } = decode(Signed2, encoded));
     this.key = keyOf(this.body);
   }
   static parse(encoded) {
     return new _Transaction(encoded);
   }
   static of(body, authorisations) {
-    return new _Transaction(encode(Signed, { body, authorisations }));
+    return new _Transaction(encode(Signed2, { body, authorisations }));
   }
   /** Store these before sending them: after a crash, only the same bytes are safe to send. */
   get bytes() {
@@ -3229,72 +3401,6 @@ function nextAccount(genesis, book) {
   return lowest + (BigInt(book.member) + members - lowest % members) % members;
 }
 
-// src/proof/seal.ts
-var REMEMBERED_SIGNATURES = 1024;
-var Signatures = checked(
-  list(u16, struct({ signer: u16, signature })),
-  (entries) => entries.length <= 255 && entries.every(({ signer }, at) => signer > (entries[at - 1]?.signer ?? -1)),
-  "signers must be distinct and in rising order"
-);
-var Attestation = struct({
-  height: count,
-  block: hash,
-  timeMillis: count,
-  stateRoot: hash,
-  resultsRoot: hash
-});
-var Vote = struct({
-  choice: oneOf("kind of vote", 1, ["notarize", "nullify", "finalize"]),
-  view: checked(i64, (view) => view > 0n && view < 2n ** 60n, "no such view"),
-  block: hash
-});
-var StateSummary = struct({ records: i32, registerRoot: hash, historyRoot: hash });
-var Seal = struct({
-  attestation: Attestation,
-  executors: Signatures,
-  vote: Vote,
-  orderers: Signatures,
-  state: StateSummary
-});
-var BlockRecord = struct({
-  height: count,
-  block: hash,
-  timeMillis: count,
-  results: i32,
-  resultsRoot: hash,
-  entries: i32,
-  entriesRoot: hash
-});
-var ProvenBlock = struct({ record: BlockRecord, path: Path });
-function checkSeal(genesis, seal, trail) {
-  const { attestation, executors, vote, orderers } = seal;
-  holds(hashOf("state", StateSummary, seal.state) === attestation.stateRoot, "bad-proof");
-  checkQuorum(genesis.execution, genesis.bytesToSign("attestation", Attestation, attestation), executors);
-  trail?.(
-    `${executors.length} of ${genesis.execution.keys.length} executors signed the state at height ${attestation.height}`
-  );
-  holds(vote.choice === "finalize" && vote.block === attestation.block, "not-finalized");
-  checkQuorum(genesis.ordering, genesis.bytesToSign("vote", Vote, vote), orderers);
-  trail?.(`${orderers.length} of ${genesis.ordering.keys.length} orderers made that block final`);
-}
-function checkBlock(seal, { record, path }) {
-  const root = rootFrom(path, hashOf("leaf", BlockRecord, record), record.height - 1, seal.attestation.height);
-  holds(root === seal.state.historyRoot, "bad-proof");
-}
-var knownValid = /* @__PURE__ */ new Set();
-function checkQuorum(committee2, message, signatures) {
-  holds(signatures.length >= committee2.quorum, "too-few-signatures");
-  const messageHex = toHex(message);
-  for (const entry of signatures) {
-    const key = committee2.keys[entry.signer];
-    holds(key !== void 0, "unknown-signer");
-    const claim = key + messageHex + entry.signature;
-    holds(knownValid.has(claim) || verifySignature(key, message, entry.signature), "bad-signature");
-    if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
-    knownValid.add(claim);
-  }
-}
-
 // src/proof/register.ts
 var MAX_LEVEL = 12;
 var RegisterLeaf = struct({ next: RecordKey, record: RegisterRecord });
@@ -3352,6 +3458,7 @@ var ProofBundle = class {
   }
   genesis;
   recordProofs = [];
+  seals = [];
   #accountTimesMillis = [];
   #known = /* @__PURE__ */ new Map();
   /** The time of the oldest proof of an account, whose keys may have changed since. */
@@ -3369,6 +3476,7 @@ var ProofBundle = class {
       this.#accountTimesMillis.push(proof.seal.attestation.timeMillis);
     }
     this.recordProofs.push(bytes2);
+    this.seals.push(proof.seal);
   }
   account(id) {
     return this.#recall({ type: "account", id });
@@ -3527,7 +3635,7 @@ var Draft = class _Draft {
     const file = openFile(genesis, FORMAT, text2);
     const proofs = objectIn(file, "proofs");
     allowOnly(file, "format", "network", "body", "signatures", "proofs");
-    allowOnly(proofs, "records");
+    allowOnly(proofs, "records", "handovers");
     const signatures = /* @__PURE__ */ new Map();
     for (const entry of objectsIn(file, "signatures")) {
       allowOnly(entry, "key", "signature");
@@ -3536,7 +3644,7 @@ var Draft = class _Draft {
       wellFormed(signature2.length === 64 && !signatures.has(key), "a signature is broken, or is given twice");
       signatures.set(key, toHex(signature2));
     }
-    const proofBundle = new ProofBundle(genesis);
+    const proofBundle = new ProofBundle(withCarried(genesis, proofs));
     for (const proof of textsIn(proofs, "records")) proofBundle.addRecord(fromBase64(proof));
     return new _Draft(decode(Body, fromBase64(textIn(file, "body"))), proofBundle, signatures);
   }
@@ -3560,13 +3668,13 @@ var Draft = class _Draft {
   }
   /** The file to pass on, which the `granary` command and a gateway read too. */
   toFile() {
-    const { genesis, recordProofs } = this.proofBundle;
+    const { genesis, recordProofs, seals } = this.proofBundle;
     const signatures = this.body.signers.flatMap((key) => {
       const signature2 = this.signatures.get(key);
       return signature2 === void 0 ? [] : { key, signature: toBase64(fromHex(signature2)) };
     });
     const body = toBase64(encode(Body, this.body));
-    const proofs = { records: recordProofs.map(toBase64) };
+    const proofs = { records: recordProofs.map(toBase64), ...handoversFor(genesis, seals) };
     return `${printJson({ format: FORMAT, network: genesis.network, body, signatures, proofs })}
 `;
   }
@@ -3810,17 +3918,20 @@ var FeedProof = struct({
 function checkFeed(genesis, member, cursor, proof) {
   holds(proof.member === member && proof.cursor === cursor, "wrong-subject", "it is another page of a feed");
   const length = checkRecord(genesis, { type: "book", member }, proof.book)?.entries ?? 0;
-  const entries = proof.blocks.flatMap((proven) => checkEntries(proof.book.seal, proven.block, proven.entries));
+  const entries = proof.blocks.flatMap(
+    (proven) => checkEntries(genesis, proof.book.seal, proven.block, proven.entries)
+  );
   const areInSequence = entries.every((entry, at) => entry.member === member && entry.sequence === cursor + at);
   holds(areInSequence, "false-entries");
   holds(entries.length === Math.min(PAGE_ENTRIES, Math.max(0, length - cursor)), "withheld-entries");
   const nextCursor = cursor + entries.length;
   return { entries, nextCursor, hasMore: nextCursor < length };
 }
-function checkEntries(seal, block, proven) {
-  checkBlock(seal, block);
+function checkEntries(genesis, seal, block, proven) {
+  checkBlock(genesis, seal, block);
   return proven.map(({ entry, index, path }) => {
     holds(rootFrom(path, entryHash(entry), index, block.record.entries) === block.record.entriesRoot, "bad-proof");
+    holds(!isAnachronism(genesis, entry.timeMillis, block.record.timeMillis), "bad-proof");
     return entry;
   });
 }
@@ -3848,11 +3959,19 @@ function checkStatement(genesis, proof, trail) {
   const later = checkEnd(genesis, account, proof);
   trail?.(later ? "the account's next entry lies after the period" : "the account has had no entry since the period");
   checkChain(proof, later?.previous ?? account.entries);
+  checkDates(genesis, proof);
   trail?.("the entries form an unbroken chain from there back to before the period");
   const entries = chain2.filter((entry) => entry.timeMillis >= fromMillis);
   const { balance, held } = chain2.at(-1) ?? (later ? before(later) : account);
   const closing = { balance, held };
   return { account, scale: scale2, fromMillis, toMillis, opening: entries[0] ? before(entries[0]) : closing, entries, closing };
+}
+function sealsOf({ account, asset, later }) {
+  return [account.seal, asset.seal, ...later ? [later.seal] : []];
+}
+function checkDates(genesis, { account, chain: chain2, later }) {
+  const { timeMillis } = (later ?? account).seal.attestation;
+  holds(!chain2.some((entry) => isAnachronism(genesis, entry.timeMillis, timeMillis)), "false-entries");
 }
 function provenScale(genesis, id, proof) {
   const asset = checkRecord(genesis, { type: "asset", id }, proof);
@@ -3867,7 +3986,7 @@ function checkEnd(genesis, account, { later, toMillis, account: proof }) {
   const { entry } = later.proven;
   holds(entry.account === account.number && entry.timeMillis >= toMillis, "bad-proof");
   checkSeal(genesis, later.seal);
-  checkEntries(later.seal, later.block, [later.proven]);
+  checkEntries(genesis, later.seal, later.block, [later.proven]);
   return entry;
 }
 function checkChain({ chain: chain2, fromMillis, toMillis }, head) {
@@ -3892,19 +4011,23 @@ var PaymentProof = struct({
   account: RecordProof,
   asset: RecordProof
 });
-function verifyPaymentFile(genesis, text2) {
+function verifyPaymentFile(known, text2) {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT3, text2);
+    const shown = openFile(known, FORMAT3, text2);
+    const genesis = withCarried(known, objectIn(shown, "proof"));
     const bytes2 = fromHex(textIn(objectIn(shown, "proof"), "payment"));
     const payment = checkPayment(genesis, bytes2, trail);
     checkShown(shown, fields(genesis, payment, bytes2));
     trail("every field of the file says what the proof shows");
-    return payment;
+    return { value: payment, genesis, seals: sealsOfPayment(bytes2) };
   });
 }
 function writePaymentFile(genesis, proof) {
   return `${printJson(fields(genesis, checkPayment(genesis, proof), proof))}
 `;
+}
+function sealsOfPayment(proof) {
+  return sealsOf(decode(PaymentProof, proof));
 }
 function checkPayment(genesis, bytes2, trail) {
   const proof = decode(PaymentProof, bytes2);
@@ -3913,13 +4036,14 @@ function checkPayment(genesis, bytes2, trail) {
   trail?.(`account ${account.number} holds ${account.asset}`);
   if (proof.later !== void 0) {
     checkSeal(genesis, proof.later.seal);
-    checkEntries(proof.later.seal, proof.later.block, [proof.later.proven]);
+    checkEntries(genesis, proof.later.seal, proof.later.block, [proof.later.proven]);
   }
   const later = proof.later?.proven.entry;
   const start = proof.chain.reduceRight((head, entry) => {
     holds(entry.account === account.number && entryHash(entry) === head, "bad-proof");
     return entry.previous;
   }, later?.previous ?? account.entries);
+  checkDates(genesis, proof);
   trail?.("the entries are an unbroken part of that account's chain");
   const last = proof.chain.at(-1);
   wellFormed(last !== void 0 && last.kind !== "expiry", "it shows no entry of a transaction");
@@ -3950,7 +4074,7 @@ function fields(genesis, { id, reference, account, scale: scale2, entries }, pro
       position: BigInt(entry.position),
       time: instant(entry.timeMillis)
     })),
-    proof: { payment: toHex(proof) }
+    proof: { payment: toHex(proof), ...handoversFor(genesis, sealsOfPayment(proof)) }
   };
 }
 
@@ -3994,10 +4118,12 @@ var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
 function checkReceipt(genesis, key, receipt, trail) {
   const { proven, block, seal, displacement } = receipt;
   checkSeal(genesis, seal, trail);
-  checkBlock(seal, block);
+  checkBlock(genesis, seal, block);
   trail?.(`block ${block.record.height} is in the history under that state`);
   const root = rootFrom(proven.path, hashOf("leaf", Result, proven.result), proven.position, block.record.results);
   holds(root === block.record.resultsRoot, "bad-proof");
+  const { opensMillis } = windowOf(proven.result.key.id, genesis.timing);
+  holds(!isAnachronism(genesis, opensMillis, block.record.timeMillis), "bad-proof");
   trail?.(`the result is at position ${proven.position} of that block`);
   const { key: shown, outcome } = proven.result;
   const wrongSubject = "the result is that of another transaction";
@@ -4009,12 +4135,13 @@ function checkReceipt(genesis, key, receipt, trail) {
   const isOfRival = shown.origin === key.origin && shown.id === key.id && shown.bodyHash !== key.bodyHash && !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
   holds(isOfRival, "wrong-subject", wrongSubject);
   trail?.("another transaction used this id, whose window has closed");
-  checkQuorum(genesis.execution, genesis.bytesToSign("displacement", TransactionKey, key), displacement);
+  const epoch = genesis.epochAt(epochOf(seal));
+  checkQuorum(epoch.execution, epoch.bytesToSign("displacement", TransactionKey, key), displacement);
   trail?.(`${displacement.length} executors signed that this transaction has no result of its own`);
   return "conflict";
 }
-function checkExpiry(genesis, key, executors) {
-  checkQuorum(genesis.execution, genesis.bytesToSign("absence", TransactionKey, key), executors);
+function checkExpiry(genesis, key, executors, epoch = genesis.epoch) {
+  checkQuorum(epoch.execution, epoch.bytesToSign("absence", TransactionKey, key), executors);
 }
 
 // src/files/operation-fields.ts
@@ -4049,9 +4176,10 @@ function goodsFields(goods) {
 
 // src/files/receipt-file.ts
 var FORMAT4 = "granary-receipt-2";
-function verifyReceiptFile(genesis, text2) {
+function verifyReceiptFile(known, text2) {
   return find((trail) => {
-    const shown = openFile(genesis, FORMAT4, text2);
+    const shown = openFile(known, FORMAT4, text2);
+    const genesis = withCarried(known, objectIn(shown, "proof"));
     const proof = (name) => fromHex(textIn(objectIn(shown, "proof"), name));
     const transaction = Transaction.parse(proof("transaction"));
     const receipt = {
@@ -4066,7 +4194,7 @@ function verifyReceiptFile(genesis, text2) {
     checkShown(shown, fields2(genesis, transaction, receipt));
     trail("every field of the file says what the proof shows");
     const { height, timeMillis } = receipt.block.record;
-    return {
+    const value = {
       transaction,
       outcome,
       ...cautionOn(outcome, transaction.key.origin),
@@ -4075,6 +4203,7 @@ function verifyReceiptFile(genesis, text2) {
       timeMillis,
       receipt
     };
+    return { value, genesis, seals: [receipt.seal] };
   });
 }
 function writeReceiptFile(genesis, transaction, receipt) {
@@ -4130,7 +4259,8 @@ function fields2(genesis, transaction, receipt) {
       result: toHex(encode(ProvenResult, proven)),
       block: toHex(encode(ProvenBlock, block)),
       seal: toHex(encode(Seal, seal)),
-      ...displacement && { displacement: toHex(encode(Signatures, displacement)) }
+      ...displacement && { displacement: toHex(encode(Signatures, displacement)) },
+      ...handoversFor(genesis, [seal])
     }
   };
 }
@@ -4139,24 +4269,37 @@ function fields2(genesis, transaction, receipt) {
 var FORMAT5 = "granary-statement-1";
 var CSV_HEADER = "row,account,asset,time,sequence,kind,counterparty,amount,held_amount,balance,held,height,position,origin,id,body_hash,step,reference,proof";
 var COLUMNS = CSV_HEADER.split(",");
-function verifyStatementFile(genesis, text2) {
+var HANDOVER_ROW = `handover${",".repeat(COLUMNS.length - 1)}0x`;
+function verifyStatementFile(known, text2) {
   return find((trail) => {
-    const lines = isStatementCsv(text2) ? text2.trim().split(/\r\n|\r|\n/) : void 0;
-    const shown = lines ?? openFile(genesis, FORMAT5, text2);
+    const lines = isStatementCsv(text2) ? linesOf(text2).filter((line) => !line.startsWith(HANDOVER_ROW)) : void 0;
+    const shown = lines ?? openFile(known, FORMAT5, text2);
+    const genesis = Array.isArray(shown) ? known.withHandovers(handoversInCsv(text2)) : withCarried(known, objectIn(shown, "proof"));
     const proof = Array.isArray(shown) ? proofInCsv(shown) : proofInJson(shown);
     const statement = checkStatement(genesis, proof, trail);
     if (Array.isArray(shown)) checkCsv(shown, csvLines(statement, proof));
     else checkShown(shown, jsonFields(genesis, statement, proof));
     trail("every field of the file says what the proof shows");
-    return { ...statement, height: proof.account.seal.attestation.height };
+    return { value: { ...statement, height: proof.account.seal.attestation.height }, genesis, seals: sealsOf(proof) };
   });
 }
 function writeStatementFile(genesis, proof, format) {
   const decoded = decode(StatementProof, proof);
   const statement = checkStatement(genesis, decoded);
-  return format === "csv" ? `${csvLines(statement, decoded).join("\r\n")}\r
+  return format === "csv" ? `${[...csvLines(statement, decoded), ...handoverRows(genesis, decoded)].join("\r\n")}\r
 ` : `${printJson(jsonFields(genesis, statement, decoded))}
 `;
+}
+function linesOf(text2) {
+  return text2.trim().split(/\r\n|\r|\n/);
+}
+function handoverRows(genesis, proof) {
+  const cells = handoversFor(genesis, sealsOf(proof)).handovers?.join("").match(/.{1,32000}/g);
+  return (cells ?? []).map((digits) => HANDOVER_ROW + digits);
+}
+function handoversInCsv(text2) {
+  const cells = linesOf(text2).flatMap((line) => line.startsWith(HANDOVER_ROW) ? line.slice(HANDOVER_ROW.length) : []);
+  return decode(rest(Handover), fromHex(cells.join(""))).map((handover) => toHex(encode(Handover, handover)));
 }
 function proofInJson(file) {
   return decode(StatementProof, fromHex(textIn(objectIn(file, "proof"), "statement")));
@@ -4176,7 +4319,7 @@ function jsonFields(genesis, statement, proof) {
     opening: positionFields(statement.opening, scale2),
     closing: positionFields(statement.closing, scale2),
     entries: statement.entries.map((entry) => entryFields(entry, scale2)),
-    proof: { statement: toHex(encode(StatementProof, proof)) }
+    proof: { statement: toHex(encode(StatementProof, proof)), ...handoversFor(genesis, sealsOf(proof)) }
   };
 }
 function proofInCsv(lines) {
@@ -4259,20 +4402,27 @@ function verifyAccount(genesis, number, proof) {
 function verifyRecord(genesis, key, proof) {
   const bytes2 = bytesOf2(proof);
   const decoded = decode(RecordProof, bytes2);
-  return reading(checkRecord(genesis, key, decoded), decoded.seal, bytes2);
+  return reading(genesis, checkRecord(genesis, key, decoded), decoded.seal, bytes2);
 }
 function verifyFeedPage(genesis, member, cursor, proof) {
   const bytes2 = bytesOf2(proof);
   const decoded = decode(FeedProof, bytes2);
-  return reading(checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes2);
+  return reading(genesis, checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes2);
 }
 function verifyStatement(genesis, proof) {
   const bytes2 = bytesOf2(proof);
   const decoded = decode(StatementProof, bytes2);
-  return reading(checkStatement(genesis, decoded), decoded.account.seal, bytes2);
+  return reading(genesis, checkStatement(genesis, decoded), decoded.account.seal, bytes2, sealsOf(decoded));
 }
-function reading(value, seal, proof) {
-  return { value, height: seal.attestation.height, timeMillis: seal.attestation.timeMillis, seal, proof };
+function reading(genesis, value, seal, proof, all = [seal]) {
+  return {
+    value,
+    height: seal.attestation.height,
+    timeMillis: seal.attestation.timeMillis,
+    seal,
+    proof,
+    ...isHistoric(genesis, all) && { historic: true }
+  };
 }
 function bytesOf2(proof) {
   return typeof proof === "string" ? fromBase64(proof) : proof;
@@ -4308,8 +4458,8 @@ var Link = class {
     throw new NoAnswerError(`the gateway proved nothing about ${question.about}: ${last.message}`, last.problem);
   }
   async #askOnce(question, deadline) {
-    const { status, reply } = await this.#exchange(question, deadline);
-    const answer = question.believe(reply);
+    const { status, reply } = await this.exchange(question, deadline);
+    const answer = await question.believe(reply);
     if (answer !== void 0) return answer;
     const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
     throw new NoAnswerError(
@@ -4317,7 +4467,8 @@ var Link = class {
       problem
     );
   }
-  async #exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
+  /** Sends a request once, and believes nothing. */
+  async exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
     const headers = { ...own, ...this.#authorization };
     const request = body === void 0 ? { headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
     try {
@@ -4378,7 +4529,7 @@ function answerIn(genesis, key, reply) {
   const absence = proofIn(result, "absence");
   if (absence !== void 0) {
     const executors = decode(Signatures, absence);
-    checkExpiry(genesis, key, executors);
+    requirePresent(epochOfExpiry(genesis, key, executors) < genesis.epoch.number);
     return { status: "expired", key, executors };
   }
   const proof = proofIn(result);
@@ -4389,8 +4540,22 @@ function answerIn(genesis, key, reply) {
     ...displacement && { displacement: decode(Signatures, displacement) }
   };
   const outcome = checkReceipt(genesis, key, receipt);
+  requirePresent(isHistoric(genesis, [receipt.seal]));
   const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
   return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
+}
+function requirePresent(historic = false) {
+  if (historic) throw new NoAnswerError("its proof is of an epoch that has ended");
+}
+function epochOfExpiry(genesis, key, executors) {
+  for (let number = genesis.epoch.number; ; number--) {
+    try {
+      checkExpiry(genesis, key, executors, genesis.epochAt(number));
+      return number;
+    } catch (error) {
+      if (number === 0 || !(error instanceof ProofError)) throw error;
+    }
+  }
 }
 
 // src/gateway/floor.ts
@@ -4416,6 +4581,30 @@ var Floor = class {
     this.#height = Math.max(this.#height, height);
   }
 };
+
+// src/gateway/handovers.ts
+var MAX_BYTES3 = 64 * 2 ** 20;
+function askAcrossEpochs(link, genesis, question, deadline) {
+  const believe = async (reply) => {
+    try {
+      return await question.believe(reply);
+    } catch (error) {
+      if (!(error instanceof ProofError && (error.fault === "unknown-epoch" || hasAbsence(reply)))) throw error;
+      await fetchHandovers(link, genesis, deadline);
+      return question.believe(reply);
+    }
+  };
+  return link.ask({ ...question, believe }, deadline);
+}
+function hasAbsence(reply) {
+  return (reply.result ?? reply).absence !== void 0;
+}
+async function fetchHandovers(link, genesis, deadline) {
+  const path = `/v1/handovers?after=${Math.max(0, genesis.epoch.number - 1)}`;
+  const { status, reply } = await link.exchange({ path, maxBytes: MAX_BYTES3 }, deadline);
+  if (status >= 500 || status === 429) throw new NoAnswerError("it did not give the handovers", { status });
+  genesis.learn(reply.handovers === void 0 ? [] : textsIn(reply, "handovers"));
+}
 
 // src/gateway/keyed-transfer.ts
 function keyedAnswerIn(genesis, reply, order) {
@@ -4587,18 +4776,37 @@ var GranaryClient = class {
       const value = checkPayment(this.genesis, proof);
       const isAsked = ({ account, sequence }) => account === entry.account && sequence === entry.sequence;
       holds(value.entries.some(isAsked), "wrong-subject", "the receipt is of another entry");
+      requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
       requireAtFloor(value.height, floor);
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
     const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${floor}`;
-    const read = await within(options, (deadline) => this.#link.ask({ about, path, believe }, deadline));
+    const read = await within(options, (deadline) => this.#ask({ about, path, believe }, deadline));
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
   }
+  #ask(question, deadline) {
+    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  }
+  #askOutcome(question, signal) {
+    const believe = async (reply) => {
+      const { epoch, timing } = this.genesis;
+      const answer = await question.believe(reply);
+      if (answer?.status === "expired" && epoch.number > 0) {
+        const { timeMillis } = await this.book(0, { signal });
+        requirePresent(this.genesis.epoch !== epoch);
+        if (timeMillis <= windowOf(answer.key.id, timing).closesMillis)
+          throw new NoAnswerError("the id's window is still open");
+      }
+      const isOld = answer && "receipt" in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
+      return isOld ? { ...answer, historic: true } : answer;
+    };
+    return this.#ask({ ...question, believe }, signal);
+  }
   async #keyed(options, question) {
     try {
-      const answer = await within(options, async (deadline) => this.#link.ask(await question(deadline), deadline));
+      const answer = await within(options, async (deadline) => this.#askOutcome(await question(deadline), deadline));
       if ("height" in answer) await this.#floor.raise(answer.height);
       return answer;
     } catch (cause) {
@@ -4630,15 +4838,13 @@ var GranaryClient = class {
     const believe = (reply) => {
       const read2 = verify(reply);
       if (read2 === void 0) return void 0;
+      requirePresent(read2.historic);
       requireAtFloor(read2.height, floor);
       if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
       return read2;
     };
     const atFloor = `${path}${path.includes("?") ? "&" : "?"}floor=${floor}`;
-    const read = await within(
-      options,
-      (deadline) => this.#link.ask({ about, path: atFloor, believe, maxBytes }, deadline)
-    );
+    const read = await within(options, (deadline) => this.#ask({ about, path: atFloor, believe, maxBytes }, deadline));
     await this.#floor.raise(read.height);
     return read;
   }
@@ -4646,7 +4852,7 @@ var GranaryClient = class {
     const about = `transaction ${key.id}`;
     const believe = (reply) => answerIn(this.genesis, key, reply);
     try {
-      const answer = await within(options, (deadline) => this.#link.ask({ ...request, about, believe }, deadline));
+      const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
       if (answer.status !== "expired") await this.#floor.raise(answer.height);
       return answer;
     } catch (cause) {
@@ -4678,12 +4884,7 @@ async function within(options, run) {
   }
 }
 
-// src/ledger/genesis.ts
-var VERSION = 2;
-var EPOCH = 0;
-var OWN_LANE = -1;
-var MAX_RECORDS = 1e9;
-var DAY_MILLIS = 864e5;
+// src/ledger/epoch.ts
 var STATEMENT_KINDS = {
   transactions: 1,
   vote: 4,
@@ -4691,8 +4892,121 @@ var STATEMENT_KINDS = {
   absence: 6,
   genesis: 7,
   displacement: 9,
-  claims: 11
+  claims: 11,
+  charter: 12,
+  openingEcho: 15
 };
+var NO_KEY = ZERO_HASH;
+var RecordLimits = struct({ accounts: i32, holds: i32 });
+var Epoch = class _Epoch {
+  constructor(charterHash, opening, terms, first, handover) {
+    this.charterHash = charterHash;
+    this.opening = opening;
+    this.handover = handover;
+    this.number = epochOfView(opening.view);
+    this.members = terms.members.map(({ name, clientKey }) => ({ name, clientKey }));
+    this.limits = limitsIn(terms);
+    this.ordering = allButFaulty(terms.ordering);
+    this.execution = { keys: keysOf(terms.execution), quorum: Math.floor(terms.execution.length / 3) + 1 };
+    this.#terms = terms;
+    this.#first = first ?? this;
+  }
+  charterHash;
+  opening;
+  handover;
+  number;
+  members;
+  limits;
+  ordering;
+  execution;
+  #terms;
+  #first;
+  static first(network, timeMillis, terms) {
+    return new _Epoch(
+      network,
+      { view: 0n, height: 0, parentView: 0n, parent: network, timeMillis, payload: ZERO_HASH },
+      terms
+    );
+  }
+  bytesToSign(kind, layout, statement) {
+    const signed = struct({ kind: u8, version: u8, charter: hash, epoch: count, statement: layout });
+    return encode(signed, {
+      kind: STATEMENT_KINDS[kind],
+      version: this.#terms.version,
+      charter: this.charterHash,
+      epoch: this.number,
+      statement
+    });
+  }
+  /** Verifies the handover that ends this epoch, and returns the next. */
+  next(handover) {
+    const { header, opening, vote } = handover;
+    const block = hashOf("blockHeader", BlockHeader, header);
+    holds(
+      header.view === BigInt(opening.charter.epoch) * VIEWS_PER_EPOCH && header.payload === hashOf("openingPayload", Opening, opening),
+      "malformed"
+    );
+    const charterHash = this.#checkAmendment(opening, header.timeMillis);
+    holds(epochOfView(header.parentView) === this.number && vote.view > header.parentView, "broken-chain");
+    holds(vote.choice === "finalize" && vote.block === block, "not-finalized");
+    holds(
+      epochOfView(vote.view) === this.number && header.height > this.opening.height && header.timeMillis > this.opening.timeMillis,
+      "wrong-epoch"
+    );
+    checkQuorum(this.ordering, this.bytesToSign("vote", Vote, vote), handover.orderers);
+    const echo = this.#first.bytesToSign("openingEcho", OpeningEcho, { round: 0, block });
+    checkQuorum(allButFaulty(this.#terms.execution), echo, handover.executors);
+    return new _Epoch(charterHash, header, opening.charter.terms, this.#first, toHex(encode(Handover, handover)));
+  }
+  #checkAmendment({ charter, members }, timeMillis) {
+    const isNext = charter.network === this.#first.charterHash && charter.epoch === this.number + 1 && charter.previousOpening === hashOf("blockHeader", BlockHeader, this.opening);
+    holds(isNext && timeMillis <= charter.deadlineMillis, "bad-charter");
+    const charterHash = hashOf("charter", Charter, charter);
+    const keys = this.#terms.members.map((member) => member.governanceKey);
+    const quorum = Math.floor(2 * keys.filter((key) => key !== NO_KEY).length / 3) + 1;
+    try {
+      checkQuorum({ keys, quorum }, this.#first.bytesToSign("charter", hash, charterHash), members);
+    } catch (error) {
+      throw error instanceof ProofError ? new ProofError("bad-charter") : error;
+    }
+    return charterHash;
+  }
+};
+function followHandovers(known, handovers) {
+  const epochs = [...known];
+  let needsSuccessor = false;
+  for (const handover of handovers.map((hex2) => decode(Handover, fromHex(hex2)))) {
+    const number = handover.opening.charter.epoch;
+    const [previous, own] = [epochs[number - 1], epochs[number]];
+    holds(previous !== void 0, "unknown-epoch");
+    if (own && toHex(encode(BlockHeader, own.opening)) === toHex(encode(BlockHeader, handover.header))) continue;
+    const next = previous.next(handover);
+    needsSuccessor = own !== void 0;
+    holds(
+      !own || own === epochs.at(-1) && own === known.at(-1) && own.charterHash === next.charterHash,
+      "rival-handover"
+    );
+    epochs[number] = next;
+  }
+  holds(!needsSuccessor, "rival-handover");
+  return epochs;
+}
+function keysOf(seats) {
+  return seats.map((seat) => seat.key);
+}
+function allButFaulty(seats) {
+  return { keys: keysOf(seats), quorum: seats.length - Math.floor((seats.length - 1) / 3) };
+}
+function limitsIn({ members, parameters }) {
+  const start = 4 + 8 * members.length;
+  return members.map((_, at) => decode(RecordLimits, parameters.subarray(start + 8 * at, start + 8 * at + 8)));
+}
+
+// src/ledger/genesis.ts
+var VERSION = 2;
+var OWN_LANE = -1;
+var MAX_RECORDS = 1e9;
+var DAY_MILLIS = 864e5;
 var Timing = struct({
   idWindowMillis: count,
   idSkewMillis: count,
@@ -4701,8 +5015,6 @@ var Timing = struct({
   delayMillis: count
 });
 var Member = struct({ name: text(i32), clientKey: publicKey });
-var Seats = list(u16, struct({ member: u16, key: publicKey }));
-var RecordLimits = struct({ accounts: i32, holds: i32 });
 var Capacity = struct({ perSecond: i32, reservations: rest(i32), dispersers: rest(i32), limits: rest(RecordLimits) });
 var Founding = struct({
   version: u8,
@@ -4723,21 +5035,17 @@ var Genesis = class _Genesis {
   name;
   createdMillis;
   timing;
-  members;
-  /** For each member, how many accounts and active holds it may have. */
-  limits;
-  ordering;
-  execution;
+  #founding;
+  #epochs;
   constructor(founding) {
-    const { ordering, execution } = founding;
     this.network = hashOf("genesis", Founding, founding);
     this.name = founding.name;
     this.createdMillis = founding.createdMillis;
     this.timing = founding.timing;
-    this.members = founding.members;
-    this.limits = founding.capacity.limits;
-    this.ordering = committee(ordering, ordering.length - Math.floor((ordering.length - 1) / 3));
-    this.execution = committee(execution, Math.floor(execution.length / 3) + 1);
+    this.#founding = founding;
+    const members = founding.members.map((member) => ({ ...member, governanceKey: member.clientKey }));
+    const terms = { ...founding, members, parameters: encode(Capacity, founding.capacity) };
+    this.#epochs = [Epoch.first(this.network, founding.createdMillis, terms)];
   }
   /** Reads the text of `genesis.json`, and refuses it unless every member has signed it. */
   static parse(json) {
@@ -4761,24 +5069,50 @@ var Genesis = class _Genesis {
     });
     return { genesis, missing: missing.map((member) => member.name) };
   }
+  /** The newest epoch that is known. */
+  get epoch() {
+    return this.epochAt(this.#epochs.length - 1);
+  }
+  get members() {
+    return this.epoch.members;
+  }
+  /** For each member, how many accounts and active holds it may have. */
+  get limits() {
+    return this.epoch.limits;
+  }
+  get ordering() {
+    return this.epoch.ordering;
+  }
+  get execution() {
+    return this.epoch.execution;
+  }
+  /** The verified handovers, in order. Keep them for `learn`, so that a later process cannot be shown an ended epoch. */
+  get handovers() {
+    return this.#epochs.flatMap((epoch) => epoch.handover ?? []);
+  }
+  epochAt(number) {
+    const epoch = this.#epochs[number];
+    holds(epoch !== void 0, "unknown-epoch");
+    return epoch;
+  }
+  /** Verifies handovers from any source, and keeps those that are new. If one is false it throws, and keeps none. */
+  learn(handovers) {
+    this.#epochs = followHandovers(this.#epochs, handovers);
+  }
+  /** Returns a copy that has learnt these handovers too. */
+  withHandovers(handovers) {
+    const copy = new _Genesis(this.#founding);
+    copy.#epochs = followHandovers(this.#epochs, handovers);
+    return copy;
+  }
   /** The first four bytes of the network, with which every transaction begins. */
   get networkTag() {
     return this.network.slice(0, 8);
   }
   bytesToSign(kind, layout, statement) {
-    const signed = struct({ kind: u8, version: u8, network: hash, epoch: count, statement: layout });
-    return encode(signed, {
-      kind: STATEMENT_KINDS[kind],
-      version: VERSION,
-      network: this.network,
-      epoch: EPOCH,
-      statement
-    });
+    return this.epochAt(0).bytesToSign(kind, layout, statement);
   }
 };
-function committee(seats, quorum) {
-  return { keys: seats.map((seat) => seat.key), quorum };
-}
 function readFounding(file) {
   const layers = ["ordering", "storage", "execution"];
   const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];

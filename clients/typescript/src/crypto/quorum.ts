@@ -1,0 +1,36 @@
+import { type Hex, toHex } from '../codec/bytes.ts';
+import { checked, list, signature, struct, u16, type ValueOf } from '../codec/layout.ts';
+import { holds } from '../errors.ts';
+import { verifySignature } from './ed25519.ts';
+
+const REMEMBERED_SIGNATURES = 1024;
+
+export interface Committee {
+  readonly keys: readonly Hex[];
+  /** How many signatures make a finalization, a seal, or the proof of an expiry. */
+  readonly quorum: number;
+}
+
+export const Signatures = checked(
+  list(u16, struct({ signer: u16, signature })),
+  (entries) => entries.length <= 255 && entries.every(({ signer }, at) => signer > (entries[at - 1]?.signer ?? -1)),
+  'signers must be distinct and in rising order',
+);
+export type Signatures = ValueOf<typeof Signatures>;
+
+/** Many answers share one seal, whose signatures are nearly all of their cost. Each item is key, message and signature. */
+const knownValid = new Set<string>();
+
+/** Every signature must be valid, also those beyond the quorum, so that a proof never wrongs a signer. */
+export function checkQuorum(committee: Committee, message: Uint8Array, signatures: Signatures): void {
+  holds(signatures.length >= committee.quorum, 'too-few-signatures');
+  const messageHex = toHex(message);
+  for (const entry of signatures) {
+    const key = committee.keys[entry.signer];
+    holds(key !== undefined, 'unknown-signer');
+    const claim = key + messageHex + entry.signature;
+    holds(knownValid.has(claim) || verifySignature(key, message, entry.signature), 'bad-signature');
+    if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
+    knownValid.add(claim);
+  }
+}
