@@ -1,5 +1,10 @@
 package granary.client.file;
 
+import granary.protocol.genesis.Epoch;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.verify.Conviction;
+import granary.protocol.verify.Verified;
+import java.util.Optional;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Principal;
@@ -10,22 +15,28 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Evidence of a node's Byzantine behaviour, as a JSON file that anybody can check with the genesis file. As in a
  * {@link ReceiptFile}, every field is checked.
+ *
+ * @param epoch the number of the epoch in which it was signed
  */
-public record EvidenceFile(Evidence evidence) {
+public record EvidenceFile(Evidence evidence, long epoch) implements ProofFile {
     private static final String FORMAT = "granary-evidence-1";
+
+    /** Creates a file of the first epoch. */
+    public EvidenceFile(Evidence evidence) {
+        this(evidence, Epoch.FIRST_EPOCH);
+    }
+
+    public static EvidenceFile of(Verified<Evidence> verified, Verifier verifier) {
+        return new EvidenceFile(verified.value(), verifier.epochOf(verified).number());
+    }
 
     /** Verifies the file offline. Throws {@code MalformedException} only if the text is not a JSON object at all. */
     public static FileVerdict<EvidenceFile> check(String json, Verifier verifier) {
         return ProofJson.check(
                 json,
                 FORMAT,
-                verifier.genesis(),
-                proof -> {
-                    Evidence claimed = ProofJson.decode(proof, "evidence", Evidence::read);
-                    return new EvidenceFile(verifier.evidence(claimed).orThrow().value());
-                },
-                EvidenceFile::toJson);
-    }
+verifier, (proof, own) -> of(own.evidence(ProofJson.decode(proof, "evidence", Evidence::read)).orThrow(), own));
+}
 
     public String kind() {
         return switch (evidence) {
@@ -51,19 +62,35 @@ public record EvidenceFile(Evidence evidence) {
         };
     }
 
-    /** Returns the name of the member that runs the accused node. */
-    public String owner(Genesis genesis) {
+    /** Returns the name of the member that ran the accused node. */
+    public String owner(Epoch known) {
         Principal accused = evidence.accused();
-        return accused == null ? "several members" : genesis.ownerOf(accused).name();
+        return accused == null ? "several members" : known.at(epoch).ownerOf(accused).name();
     }
 
-    public String toJson(Genesis genesis) {
-        ObjectNode json = ProofJson.begin(FORMAT, genesis)
+    /** Returns the key that the evidence convicts, unless it is against a whole layer. */
+    public Optional<PublicKey> key(Epoch known) {
+        return Conviction.of(evidence, known.at(epoch), known).key();
+    }
+
+    @Override
+    public boolean isHistoric(Epoch known) {
+        return known.knows(epoch) && Conviction.of(evidence, known.at(epoch), known).historic();
+    }
+
+    @Override
+    public String toJson(Epoch known) {
+        ObjectNode json = ProofJson.begin(FORMAT, known)
                 .put("accused", evidence.offender())
-                .put("owner", owner(genesis))
+                .put("owner", owner(known))
                 .put("kind", kind())
                 .put("charge", charge());
-        json.putObject("proof").put("evidence", HexFormat.of().formatHex(evidence.encode()));
+if (epoch > Epoch.FIRST_EPOCH) {
+json.put("epoch", epoch);
+key(known).ifPresent(key -> json.put("key", key.toString()));
+}
+ObjectNode proof = json.putObject("proof").put("evidence", HexFormat.of().formatHex(evidence.encode()));
+HandoverFile.putInto(proof, epoch, known);
         return json.toPrettyString() + "\n";
     }
 }

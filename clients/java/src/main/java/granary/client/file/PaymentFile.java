@@ -1,5 +1,6 @@
 package granary.client.file;
 
+import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
@@ -39,7 +40,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param chain the account's entry before the transaction, if it has one, and then the transaction's own. Its later
  *     entry is the account's next. Without one, the account's own head must be the transaction's last entry
  */
-public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof asset) {
+public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof asset) implements ProofFile {
     private static final String FORMAT = "granary-payment-2";
 
     public PaymentFile {
@@ -107,9 +108,7 @@ public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof
         return ProofJson.check(
                 json,
                 FORMAT,
-                verifier.genesis(),
-                proof -> ProofJson.decode(proof, "payment", PaymentFile::read).verify(verifier),
-                PaymentFile::toJson);
+                verifier, (proof, own) -> ProofJson.decode(proof, "payment", PaymentFile::read).verify(own));
     }
 
     public TransactionKey transaction() {
@@ -166,10 +165,17 @@ public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof
         return json;
     }
 
-    public String toJson(Genesis genesis) {
+    @Override
+    public boolean isHistoric(Epoch known) {
+        return EpochSpan.of(chain, account, asset).isHistoric(known);
+    }
+
+    @Override
+    public String toJson(Epoch known) {
         var proof = new LayoutWriter().put(chain).put(account).put(asset);
-        ObjectNode json = ProofJson.begin(FORMAT, genesis).setAll(fields());
-        json.putObject("proof").put("payment", HexFormat.of().formatHex(proof.toArray()));
+        ObjectNode json = ProofJson.begin(FORMAT, known).setAll(fields());
+        ObjectNode parts = json.putObject("proof").put("payment", HexFormat.of().formatHex(proof.toArray()));
+HandoverFile.putInto(parts, EpochSpan.of(chain, account, asset).newest(), known);
         return json.toPrettyString() + "\n";
     }
 
@@ -214,6 +220,7 @@ public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof
         });
         verifier.register().record(account).orThrow();
         verifier.register().record(asset).orThrow();
+verifier.statements().dated(chain, account.seal()).orThrow();
         return this;
     }
 }

@@ -1,5 +1,7 @@
 package granary.client.file;
 
+import granary.protocol.genesis.Epoch;
+import granary.protocol.verify.Verifier;
 import granary.protocol.codec.JsonErrors;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
@@ -37,10 +39,10 @@ final class ProofJson {
 
     private ProofJson() {}
 
-    static ObjectNode begin(String format, Genesis genesis) {
+    static ObjectNode begin(String format, Epoch epoch) {
         return JSON.createObjectNode()
                 .put("format", format)
-                .put("network", genesis.network().toString());
+                .put("network", epoch.network().toString());
     }
 
     /** Returns the object's own field {@code format}, or an empty text. It reads no further than that field. */
@@ -61,23 +63,30 @@ final class ProofJson {
     }
 
     /** @param verify reads and checks the proof, and throws {@link MalformedException} unless it holds */
-    static <T> FileVerdict<T> check(
-            String json,
-            String format,
-            Genesis genesis,
-            Function<JsonNode, T> verify,
-            BiFunction<T, Genesis, String> write) {
+    static <T extends ProofFile> FileVerdict<T> check(String json, String format, Verifier known, BiFunction<JsonNode, Verifier, T> verify) {
         JsonNode shown = parse(json);
         try {
-            MalformedException.require(format.equals(text(shown, "format")), "the format is not " + format);
-            MalformedException.require(
-                    genesis.network().toString().equals(text(shown, "network")), "it names another network");
-            T file = verify.apply(shown.path("proof"));
-            compare("", shown, parse(write.apply(file, genesis)));
+            requireKind(shown, format, known.epoch());
+            Verifier verifier = HandoverFile.follow(shown.path("proof").path(HandoverFile.FIELD), known);
+            T file = verify.apply(shown.path("proof"), verifier);
+            compare("", withoutHandovers(shown), withoutHandovers(parse(file.toJson(verifier.epoch()))));
             return new FileVerdict.Genuine<>(file);
         } catch (MalformedException e) {
             return new FileVerdict.NotGenuine<>(String.valueOf(e.getMessage()));
         }
+    }
+
+    static void requireKind(JsonNode file, String format, Epoch epoch) {
+        MalformedException.require(format.equals(text(file, "format")), "the format is not " + format);
+        MalformedException.require(epoch.network().toString().equals(text(file, "network")), "it names another network");
+    }
+
+    /** The reader's own handover of an epoch may have other signers than the file's. */
+    private static JsonNode withoutHandovers(JsonNode file) {
+        if (file.path("proof") instanceof ObjectNode proof) {
+            proof.remove(HandoverFile.FIELD);
+        }
+        return file;
     }
 
     private static void compare(String prefix, JsonNode shown, JsonNode proven) {
@@ -106,7 +115,7 @@ final class ProofJson {
         }
     }
 
-    private static JsonNode parse(String json) {
+    static JsonNode parse(String json) {
         try {
             JsonNode parsed = JSON.readTree(json);
             MalformedException.require(parsed.isObject(), "it is not a JSON object");

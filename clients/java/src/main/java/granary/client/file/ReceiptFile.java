@@ -1,5 +1,6 @@
 package granary.client.file;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -21,14 +22,14 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A receipt as JSON, with its transaction, so that it proves who paid what to whom. Every field is checked. */
-public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
+public record ReceiptFile(Transaction transaction, OutcomeProof proof) implements ProofFile {
     private static final String FORMAT = "granary-receipt-2";
     private static final HexFormat HEX = HexFormat.of();
 
     /** Verifies the file offline. Throws {@link MalformedException} only if the text is not a JSON object at all. */
     public static FileVerdict<ReceiptFile> check(String json, Verifier verifier) {
         return ProofJson.check(
-                json, FORMAT, verifier.genesis(), proof -> fromProof(proof).verify(verifier), ReceiptFile::toJson);
+                json, FORMAT, verifier, (proof, own) -> fromProof(proof).verify(own));
     }
 
     public Outcome outcome() {
@@ -63,9 +64,15 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
                 "This is not the outcome of the id. " + why + ". The payment with this id may have gone through.");
     }
 
-    public String toJson(Genesis genesis) {
+    @Override
+    public boolean isHistoric(Epoch known) {
+        return receipt().seal().epoch() < known.number();
+    }
+
+    @Override
+    public String toJson(Epoch known) {
         Receipt receipt = receipt();
-        ObjectNode json = ProofJson.begin(FORMAT, genesis)
+        ObjectNode json = ProofJson.begin(FORMAT, known)
                 .put("id", transaction.key().id().toString())
                 .put("origin", transaction.key().origin())
                 .put("outcome", outcome().toString());
@@ -93,6 +100,7 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
                 .put("block", HEX.formatHex(receipt.block().encode()))
                 .put("seal", HEX.formatHex(receipt.seal().encode()));
         proof.displacement().ifPresent(executors -> parts.put("displacement", HEX.formatHex(executors.encode())));
+HandoverFile.putInto(parts, receipt.seal().epoch(), known);
         return json.toPrettyString() + "\n";
     }
 

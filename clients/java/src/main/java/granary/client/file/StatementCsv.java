@@ -1,5 +1,8 @@
 package granary.client.file;
 
+import granary.protocol.chain.Handover;
+import granary.protocol.codec.LayoutWriter;
+import java.util.ArrayList;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
@@ -20,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Writes and reads an account's statement as CSV: a row for the opening balance, one for each entry, and one for the
  * closing balance. The proof is spread down the last column, so no cell outgrows a spreadsheet. Each entry's row has
  * that entry, the opening row has the last entry before the period, and the closing row has the statement's layout with
- * no entries in it.
+ * no entries in it. Any handovers follow, back to back, in rows that hold nothing else.
  *
  * <p>Only a reference can hold a comma, a quote or a formula, and {@link CsvCell} writes those.
  */
@@ -35,13 +38,17 @@ final class StatementCsv {
 
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+    private static final String HANDOVER_ROW = "handover" + ",".repeat(COLUMNS.size() - 1) + HEX_MARK;
+
+    private static final int DIGITS_PER_CELL = 32_000;
+
     private StatementCsv() {}
 
     static boolean isOne(String text) {
         return text.startsWith("row,") || text.startsWith(BYTE_ORDER_MARK + "row,");
     }
 
-    static void write(AccountStatement statement, Appendable csv) throws IOException {
+    static void write(AccountStatement statement, List<Handover> handovers, Appendable csv) throws IOException {
         csv.append(HEADER).append("\r\n");
         ObjectNode opening = boundary("opening", statement, statement.fromMillis(), statement.opening());
         statement.earlier().ifPresent(entry -> opening.put("proof", hex(entry)));
@@ -57,6 +64,22 @@ final class StatementCsv {
                 csv,
                 boundary("closing", statement, statement.toMillis(), statement.closing())
                         .put("proof", hex(with(List.of(), statement))));
+        String digits = HexFormat.of().formatHex(new LayoutWriter().each(handovers).toArray());
+        for (int from = 0; from < digits.length(); from += DIGITS_PER_CELL) {
+            csv.append(HANDOVER_ROW).append(digits, from, Math.min(digits.length(), from + DIGITS_PER_CELL)).append("\r\n");
+        }
+    }
+
+    /** Reads the handovers, without verifying them. */
+    static List<Handover> handoversIn(String text) {
+        String cell = text.lines().filter(line -> line.startsWith(HANDOVER_ROW)).map(line -> line.substring(HANDOVER_ROW.length())).collect(Collectors.joining("", HEX_MARK, ""));
+        return decode(cell, in -> {
+            var handovers = new ArrayList<Handover>();
+            while (in.remaining() > 0) {
+                handovers.add(Handover.read(in));
+            }
+            return handovers;
+        });
     }
 
     /** Reads the proof from the last column, without verifying it. */
@@ -139,11 +162,11 @@ final class StatementCsv {
                 new EntryChainPage(entries, rest.chain().later()));
     }
 
+    /** Returns every line but those of the handovers. */
     private static List<String> lines(String text) {
         return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0)
                 .stripTrailing()
-                .lines()
-                .toList();
+.lines().filter(line -> !line.startsWith(HANDOVER_ROW)).toList();
     }
 
     private static String hex(Encodable value) {

@@ -1,5 +1,8 @@
 package granary.client.file;
 
+import granary.protocol.chain.Handover;
+import granary.protocol.genesis.Epoch;
+import java.util.List;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.statement.AccountStatement;
@@ -16,14 +19,14 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A statement as JSON or CSV. Either carries the whole proof, and every other field is checked against that. */
-public record StatementFile(AccountStatement statement) {
+public record StatementFile(AccountStatement statement) implements ProofFile {
     private static final String FORMAT = "granary-statement-1";
 
     /** Verifies offline. Throws {@link MalformedException} only if the text is neither our CSV nor a JSON object. */
     public static FileVerdict<StatementFile> check(String text, Verifier verifier) {
         if (StatementCsv.isOne(text)) {
             try {
-                StatementFile file = verified(StatementCsv.proofIn(text), verifier);
+                StatementFile file = verified(StatementCsv.proofIn(text), verifier.after(StatementCsv.handoversIn(text)).orThrow().value());
                 StatementCsv.compare(text, file.toCsv());
                 return new FileVerdict.Genuine<>(file);
             } catch (MalformedException e) {
@@ -33,41 +36,54 @@ public record StatementFile(AccountStatement statement) {
         return ProofJson.check(
                 text,
                 FORMAT,
-                verifier.genesis(),
-                proof -> verified(ProofJson.decode(proof, "statement", AccountStatement::read), verifier),
-                StatementFile::toJson);
+                verifier, (proof, own) -> verified(ProofJson.decode(proof, "statement", AccountStatement::read), own));
     }
 
-    public String toJson(Genesis genesis) {
-        return tree(genesis).toPrettyString() + "\n";
+    @Override
+    public boolean isHistoric(Epoch known) {
+        return epochs().isHistoric(known);
+    }
+
+    @Override
+    public String toJson(Epoch known) {
+        return tree(known).toPrettyString() + "\n";
     }
 
     /** Writes the text of {@link #toJson} without ever holding it whole. The writer stays open. */
-    public void writeJson(Genesis genesis, Writer out) throws IOException {
+    public void writeJson(Epoch known, Writer out) throws IOException {
         try {
             JsonMapper.shared()
                     .writerWithDefaultPrettyPrinter()
                     .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
                     .without(StreamWriteFeature.AUTO_CLOSE_CONTENT)
-                    .writeValue(out, tree(genesis));
+                    .writeValue(out, tree(known));
         } catch (JacksonIOException e) {
             throw e.getCause();
         }
         out.write('\n');
     }
 
+    /** Returns a file with no handovers, for a reader who has them. */
     public String toCsv() {
+        return csvWith(List.of());
+    }
+
+    public String toCsv(Epoch known) {
+        return csvWith(HandoverFile.leadingTo(epochs().newest(), known));
+    }
+
+    private String csvWith(List<Handover> handovers) {
         var text = new StringBuilder();
         try {
-            writeCsv(text);
+            StatementCsv.write(statement, handovers, text);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return text.toString();
     }
 
-    public void writeCsv(Appendable out) throws IOException {
-        StatementCsv.write(statement, out);
+    public void writeCsv(Epoch known, Appendable out) throws IOException {
+        StatementCsv.write(statement, HandoverFile.leadingTo(epochs().newest(), known), out);
     }
 
     /** Adds every field but the entries and the proof. */
@@ -84,12 +100,17 @@ public record StatementFile(AccountStatement statement) {
         return json;
     }
 
-    private ObjectNode tree(Genesis genesis) {
-        ObjectNode json = putSummary(ProofJson.begin(FORMAT, genesis));
+    private ObjectNode tree(Epoch known) {
+        ObjectNode json = putSummary(ProofJson.begin(FORMAT, known));
         ArrayNode entries = json.putArray("entries");
         statement.entries().forEach(entry -> EntryJson.putInto(entries.addObject(), entry, statement.scale()));
-        json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
+        ObjectNode proof = json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
+HandoverFile.putInto(proof, epochs().newest(), known);
         return json;
+    }
+
+    private EpochSpan epochs() {
+        return EpochSpan.of(statement.chain(), statement.accountProof(), statement.assetProof());
     }
 
     private static StatementFile verified(AccountStatement statement, Verifier verifier) {

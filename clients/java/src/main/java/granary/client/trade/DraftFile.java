@@ -1,5 +1,7 @@
 package granary.client.trade;
 
+import granary.client.file.HandoverFile;
+import granary.protocol.genesis.Epoch;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
@@ -49,6 +51,8 @@ final class DraftFile {
 
         ArrayNode records = proofs.putArray("records");
         draft.proofBundle().recordProofs().forEach(proof -> records.add(base64(proof)));
+long epoch = draft.proofBundle().recordProofs().stream().mapToLong(proof -> proof.seal().epoch()).max().orElse(Epoch.FIRST_EPOCH);
+HandoverFile.putInto(proofs, epoch, draft.proofBundle().epoch());
         return json;
     }
 
@@ -72,8 +76,9 @@ final class DraftFile {
         MalformedException.require(body.claim() == null, "it has a claim on payment keys, which no draft may have");
         Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body, genesis);
         var proofs = new StrictJsonObject(in.get("proofs"));
+Verifier own = proofs.has("handovers") ? HandoverFile.follow(proofs.get("handovers"), verifier) : verifier;
         var proofBundle =
-                ProofBundle.of(genesis, proofs(proofs.list("records"), RecordProof::read, verifier.register()::record));
+                ProofBundle.of(own.epoch(), proofs(proofs.list("records"), RecordProof::read, own.register()::record));
         proofs.requireAllRead();
         in.requireAllRead();
         var draft = new Draft(body, proofBundle, signatures);

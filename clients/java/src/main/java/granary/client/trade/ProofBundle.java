@@ -1,5 +1,6 @@
 package granary.client.trade;
 
+import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.genesis.Genesis;
@@ -32,12 +33,17 @@ public final class ProofBundle {
         RecordProof record(RecordKey key);
     }
 
-    private final Genesis genesis;
+    private final Supplier<Epoch> known;
     private final Source source;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
 
-    public ProofBundle(Genesis genesis, Source source) {
-        this.genesis = genesis;
+    public ProofBundle(Epoch known, Source source) {
+        this(() -> known, source);
+    }
+
+    /** @param known gives an epoch that is no older than any proof which the source has returned */
+    public ProofBundle(Supplier<Epoch> known, Source source) {
+        this.known = known;
         this.source = source;
     }
 
@@ -48,15 +54,16 @@ public final class ProofBundle {
 
     /** Each look-up asks anew how long it may take, so that one deadline can bound them all. */
     public static ProofBundle from(Genesis genesis, GranaryClient client, Supplier<Duration> timeLeft) {
-        return new ProofBundle(
-                genesis, key -> await(client.record(key, timeLeft.get())).proof());
+        if (!genesis.network().equals(client.epoch().network())) {
+throw new IllegalArgumentException("the client is of another network");
+}
+return new ProofBundle(client::epoch, key -> await(client.record(key, timeLeft.get())).proof());
     }
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
-    static ProofBundle of(Genesis genesis, List<RecordProof> records) {
+    static ProofBundle of(Epoch known, List<RecordProof> records) {
         return new ProofBundle(
-                genesis,
-                key -> records.stream()
+                known, key -> records.stream()
                         .filter(proof -> proof.key().equals(key))
                         .findFirst()
                         .orElseThrow(() -> Reason.BAD_DRAFT.because(
@@ -66,8 +73,13 @@ public final class ProofBundle {
     }
 
     public Genesis genesis() {
-        return genesis;
+        return epoch().genesis();
     }
+
+/** The newest epoch that the proofs may be of. */
+public Epoch epoch() {
+return known.get();
+}
 
     public RecordProof proofOf(long account) {
         return proofOf(new RecordKey.OfAccount(account));
@@ -108,12 +120,12 @@ public final class ProofBundle {
         return proofOf(new RecordKey.OfBook(member))
                 .record(MemberBook.class)
                 .orElse(MemberBook.empty(member))
-                .nextAccount(genesis);
+                .nextAccount(epoch());
     }
 
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */
     ProofBundle extract() {
-        return new ProofBundle(genesis, this::proofOf);
+        return new ProofBundle(known, this::proofOf);
     }
 
     Collection<RecordProof> recordProofs() {

@@ -1,5 +1,6 @@
 package granary.protocol.verify;
 
+import granary.protocol.genesis.Principal;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.evidence.Evidence;
@@ -15,7 +16,8 @@ import java.util.Optional;
  * @param historic whether retired keys alone could have made it up, so that it convicts nobody
  */
 public record Conviction(Evidence evidence, Epoch epoch, boolean historic) {
-    static Conviction of(Evidence evidence, Epoch signedIn, Epoch present) {
+    /** Judges evidence that has been verified under the epoch in which it was signed. */
+    public static Conviction of(Evidence evidence, Epoch signedIn, Epoch present) {
         boolean needsNoPresentKey = switch (evidence) {
             case Evidence.FalseRoot root ->
                 stillSeated(root.witnesses(), signedIn, present)
@@ -31,9 +33,10 @@ public record Conviction(Evidence evidence, Epoch epoch, boolean historic) {
         return Optional.ofNullable(evidence.accused()).map(epoch::keyOf);
     }
 
-    /** The member that answered for the key at the time. */
-    public Optional<Member> owner() {
-        return Optional.ofNullable(evidence.accused()).map(epoch::ownerOf);
+    /** Returns the accused, if the convicted key is still its own in that epoch. */
+    public Optional<Principal> offenderIn(Epoch present) {
+        return Optional.ofNullable(evidence.accused())
+                .filter(accused -> !historic && (!(accused instanceof NodeId node) || present.has(node)) && present.keyOf(accused).equals(epoch.keyOf(accused)));
     }
 
     private static long stillSeated(CommitteeSignatures witnesses, Epoch signedIn, Epoch present) {
