@@ -111,7 +111,6 @@ public final class Gateway implements AutoCloseable {
         var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
         var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
         var services = new GatewayServices(
-                verifier,
                 runtime,
                 credentials.member(),
                 credentials.clientKey(),
@@ -120,7 +119,7 @@ public final class Gateway implements AutoCloseable {
                 new RequestKeys(keys.of(KeyLog.REQUESTS), keys.secret()),
                 new Receipts(
                         client,
-                        new TransactionArchive(runtime, verifier, credentials.clientKey()),
+                        new TransactionArchive(runtime, client::verifier, credentials.clientKey()),
                         credentials.member()),
                 new FreshReads(client),
                 new OutcomeLookups(client::outcome, credentials.genesis().timing(), InstantSource.system()));

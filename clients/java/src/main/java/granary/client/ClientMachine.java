@@ -74,6 +74,7 @@ public final class ClientMachine implements Machine {
     private final int member;
     private final Signer memberKey;
     private final Host lifelongHost;
+private final Consumer<Verifier> entered;
     private final int networkTag;
     private final PeerHealth peerHealth;
     private final LedgerClock ledger;
@@ -106,6 +107,12 @@ public final class ClientMachine implements Machine {
 
     /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
+        this(verifier, member, memberKey, host, _ -> {});
+    }
+
+    /** @param entered is given each epoch's verifier, before any answer of that epoch */
+    ClientMachine(Verifier verifier, int member, Signer memberKey, Host host, Consumer<Verifier> entered) {
+        this.entered = entered;
         this.verifier = verifier;
         this.member = member;
         this.memberKey = memberKey;
@@ -128,6 +135,7 @@ public final class ClientMachine implements Machine {
 
     private void beginEpoch() {
         Epoch epoch = verifier.epoch();
+entered.accept(verifier);
         scope = new HostScope(lifelongHost);
         host = scope.host();
         peerHealth.enter(epoch);

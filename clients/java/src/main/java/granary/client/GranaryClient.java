@@ -1,5 +1,7 @@
 package granary.client;
 
+import granary.protocol.genesis.Epoch;
+import java.util.Objects;
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
@@ -43,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
@@ -59,6 +62,7 @@ public final class GranaryClient implements AutoCloseable {
     }
 
     private final HostedClient<ClientMachine> hosted;
+private final AtomicReference<Verifier> newest;
     private final AtomicLong floor = new AtomicLong();
     private final AtomicLong freshReads = new AtomicLong();
 
@@ -70,7 +74,8 @@ public final class GranaryClient implements AutoCloseable {
     /** What the machine thought of the wall clock when a call last failed, or at any read since. */
     private volatile Optional<String> clockDoubt = Optional.empty();
 
-    private GranaryClient(HostedClient<ClientMachine> hosted) {
+    private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest) {
+this.newest = newest;
         this.hosted = hosted;
     }
 
@@ -85,18 +90,18 @@ public final class GranaryClient implements AutoCloseable {
     /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. */
     public static GranaryClient connect(
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
-        var client = new GranaryClient(runtime.host(
-                verifier.genesis(), clientKey, dialed, host -> new ClientMachine(verifier, member, clientKey, host)));
+        var newest = new AtomicReference<>(verifier);
+var client = new GranaryClient(runtime.host(verifier.epoch(), clientKey, dialed, host -> new ClientMachine(verifier.in(host.membership().epoch()), member, clientKey, host, newest::set)), newest);
         var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
         return client;
     }
 
     /** Returns the disperser and the two executors that a member asks first, which suffice while nothing fails. */
-    public static Set<NodeId> firstChoices(Genesis genesis, int member) {
-        var nodes = new TreeSet<>(ExecutorSelector.order(genesis, member).subList(0, 2));
-        nodes.addAll(genesis.disperserOf(member)
+    public static Set<NodeId> firstChoices(Epoch epoch, int member) {
+        var nodes = new TreeSet<>(ExecutorSelector.order(epoch, member).subList(0, 2));
+        nodes.addAll(epoch.disperserOf(member)
                 .map(List::of)
-                .orElse(genesis.storage().nodes()));
+                .orElse(epoch.storage().nodes()));
         return nodes;
     }
 
@@ -247,6 +252,16 @@ public final class GranaryClient implements AutoCloseable {
     /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */
     public CompletableFuture<RefusalPage> refusals(RefusalQuery query, Duration timeout) {
         return proven(timeout, (machine, millis, answer) -> machine.refusals(query, millis, answer));
+    }
+
+    /** Returns the newest epoch whose handover the client has verified. A proof file needs it, to carry the handovers. */
+    public Epoch epoch() {
+        return verifier().epoch();
+    }
+
+    /** Returns the verifier of that {@link #epoch}. */
+    public Verifier verifier() {
+        return Objects.requireNonNull(newest.get());
     }
 
     /** Returns the highest height that this client has seen saved or read. */

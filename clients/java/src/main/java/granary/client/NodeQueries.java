@@ -42,7 +42,8 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
                         return roots;
                     }
                     MalformedException.require(root.signer() == executor.index(), "a root is another executor's");
-                    roots.add(verifier.execution().attestation(root).orThrow().value());
+                    Verifier own = verifier.at(verifier.epoch().ofHeight(height).number());
+roots.add(own.execution().attestation(root).orThrow().value());
                 }
                 if (page.isEmpty()) {
                     break;

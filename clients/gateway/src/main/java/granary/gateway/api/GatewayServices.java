@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.client.trade.ProofBundle;
 import granary.gateway.http.ApiCall;
@@ -17,7 +18,6 @@ import granary.runtime.ClientRuntime;
  * @param member the member as which the gateway connects, with {@code clientKey}
  */
 public record GatewayServices(
-        Verifier verifier,
         ClientRuntime runtime,
         int member,
         Signer clientKey,
@@ -28,7 +28,16 @@ public record GatewayServices(
         FreshReads reads,
         OutcomeLookups outcomes) {
     public Genesis genesis() {
-        return verifier.genesis();
+        return epoch().genesis();
+    }
+
+    /** The newest epoch that the gateway knows. */
+    public Epoch epoch() {
+        return client.epoch();
+    }
+
+    public Verifier verifier() {
+        return client.verifier();
     }
 
     ProofBundle proofBundle(ApiCall call) {

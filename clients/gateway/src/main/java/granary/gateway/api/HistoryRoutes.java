@@ -136,10 +136,10 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         }
         var file = new StatementFile(statement);
         if (format.equals("csv")) {
-            call.stream("text/csv; charset=utf-8", file::writeCsv);
+            call.stream("text/csv; charset=utf-8", out -> file.writeCsv(services.epoch(), out));
         } else {
             call.share().hold(MemoryCosts.ENTRY_BYTES * statement.entries().size());
-            call.stream("application/json", out -> file.writeJson(services.genesis(), out));
+            call.stream("application/json", out -> file.writeJson(services.epoch(), out));
         }
     }
 
@@ -169,7 +169,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         services.reads().shown(file.height());
         call.context()
                 .contentType("application/json")
-                .result(file.toJson(services.genesis()).getBytes(StandardCharsets.UTF_8));
+                .result(file.toJson(services.epoch()).getBytes(StandardCharsets.UTF_8));
     }
 
     /**

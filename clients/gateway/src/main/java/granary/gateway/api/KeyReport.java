@@ -34,7 +34,7 @@ record KeyReport(GatewayServices services, ApiCall call) {
                         .with("result", KeyJson.brief(withheld));
             case KeyOutcome.Ran _, KeyOutcome.Expired _ -> {
                 Receipts.Proven proven = proofOf(outcome, proofs);
-                OutcomeJson.report(call, proven.answer(), proven.transaction(), services.genesis());
+                OutcomeJson.report(call, proven.answer(), proven.transaction(), services.epoch());
             }
         }
     }
@@ -82,7 +82,7 @@ record KeyReport(GatewayServices services, ApiCall call) {
                         : OutcomeJson.withReceipt(
                                 proofOf(outcome, proofs).answer(),
                                 proofOf(outcome, proofs).transaction(),
-                                services.genesis());
+                                services.epoch());
             }
         };
     }

@@ -7,7 +7,7 @@ import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -47,10 +47,10 @@ final class OutcomeJson {
         return json;
     }
 
-    static ObjectNode withReceipt(Answer answer, Optional<Transaction> transaction, Genesis genesis) {
+    static ObjectNode withReceipt(Answer answer, Optional<Transaction> transaction, Epoch epoch) {
         ObjectNode json = proven(answer, transaction);
         if (answer instanceof Answer.Saved saved && transaction.isPresent()) {
-            json.set("receipt", Json.tree(new ReceiptFile(transaction.get(), saved.proof()).toJson(genesis)));
+            json.set("receipt", Json.tree(new ReceiptFile(transaction.get(), saved.proof()).toJson(epoch)));
             if (answer instanceof Answer.Settled) {
                 putOpenedAccounts(json, transaction.get());
             }
@@ -59,8 +59,8 @@ final class OutcomeJson {
     }
 
     /** Answers a request that has sent this transaction. */
-    static void report(ApiCall call, Answer answer, Optional<Transaction> transaction, Genesis genesis) {
-        ObjectNode json = withReceipt(answer, transaction, genesis);
+    static void report(ApiCall call, Answer answer, Optional<Transaction> transaction, Epoch epoch) {
+        ObjectNode json = withReceipt(answer, transaction, epoch);
         switch (answer) {
             case Answer.Settled _ -> call.answer(json);
             case Answer.Unknown(TransactionKey key) -> {

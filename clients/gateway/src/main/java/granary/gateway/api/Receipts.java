@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.gateway.http.Problem;
@@ -105,7 +106,13 @@ public final class Receipts {
     }
 
     private CompletableFuture<Answer> ask(TransactionKey key, Duration timeout) {
-        return answers.find(key).map(CompletableFuture::completedFuture).orElseGet(() -> client.outcome(key, timeout));
+        return answers.find(key).filter(this::isOfPresentEpoch).map(CompletableFuture::completedFuture).orElseGet(() -> client.outcome(key, timeout));
+    }
+
+    /** A client takes no answer of an ended epoch. An expiry does not name its own, so it is kept only during the first. */
+    private boolean isOfPresentEpoch(Answer answer) {
+        long epoch = answer instanceof Answer.Saved saved ? saved.receipt().seal().epoch() : Epoch.FIRST_EPOCH;
+        return epoch == client.epoch().number();
     }
 
     private void fetch(

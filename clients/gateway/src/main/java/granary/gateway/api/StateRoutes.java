@@ -158,8 +158,8 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         RecordReading<MemberBook> reading =
                 services.reads().fresh(call, left -> services.client().book(number, left), RecordReading::height);
         MemberBook book = found(reading, "book of member " + number);
-        RecordLimits limits = services.genesis().capacity().limitsOf(number);
-        Member member = services.genesis().members().get(number);
+        RecordLimits limits = services.epoch().capacity().limitsOf(number);
+        Member member = services.epoch().members().get(number);
         ObjectNode json = Json.object()
                 .put("member", number)
                 .put("name", member.name())

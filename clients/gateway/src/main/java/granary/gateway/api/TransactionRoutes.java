@@ -36,7 +36,7 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
         call.beginSending();
         Answer answer = shown(services.client().submit(transaction, call.timeLeft()));
         call.count(answer);
-        OutcomeJson.report(call, answer, Optional.of(transaction), services.genesis());
+        OutcomeJson.report(call, answer, Optional.of(transaction), services.epoch());
     }
 
     /** An outcome is final, so it is as true at the caller's floor as at any other height. */

@@ -10,7 +10,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.CommitteeSignatures;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes blocks, batches and transaction journeys as JSON for the web console. */
-record ChainJson(Genesis genesis, RecentChain chain) {
+record ChainJson(Epoch epoch, RecentChain chain) {
     private static final int TRANSACTIONS_PER_PAGE = 25;
 
     static ArrayNode signers(CommitteeSignatures signatures) {
@@ -41,7 +41,7 @@ record ChainJson(Genesis genesis, RecentChain chain) {
         ObjectNode json = outline(BlockOutline.of(block.block()));
         json.putObject("finalization")
                 .put("height", block.finalizedHeight())
-                .put("committee", genesis.ordering().size())
+                .put("committee", epoch.at(block.finalization().epoch()).ordering().size())
                 .set("orderers", signers(block.finalization().voters()));
         List<CertifiedBatch> certified = block.block().certificate().certified();
         ArrayNode batches = json.putArray("batches");
@@ -64,7 +64,7 @@ record ChainJson(Genesis genesis, RecentChain chain) {
     }
 
     ObjectNode journey(TransactionJourney journey) {
-        Optional<Attestation> agreed = journey.agreed(genesis.execution().quorum());
+        Optional<Attestation> agreed = journey.agreed(epoch.ofHeight(journey.receipt().height()).execution().quorum());
         ObjectNode json = Json.object()
                 .put("batch_index", journey.batch().index())
                 .put("place", journey.place())
@@ -74,10 +74,10 @@ record ChainJson(Genesis genesis, RecentChain chain) {
                         agreed.map(root -> root.stateRoot().toString()).orElse(null))
                 .put(
                         "receipt_file",
-                        new ReceiptFile(journey.transaction(), OutcomeProof.own(journey.receipt())).toJson(genesis))
+                        new ReceiptFile(journey.transaction(), OutcomeProof.own(journey.receipt())).toJson(epoch))
                 .set("block", block(journey.block()));
         ArrayNode roots = json.putArray("roots");
-        for (NodeId executor : genesis.execution().nodes()) {
+        for (NodeId executor : epoch.execution().nodes()) {
             Optional<Attestation> root = Optional.ofNullable(journey.roots().get(executor));
             roots.addObject()
                     .put("executor", executor.toString())
@@ -97,7 +97,7 @@ record ChainJson(Genesis genesis, RecentChain chain) {
                 .put("hash", header.digest().toString())
                 .put("parent", header.parent().toString())
                 .put("view", header.view())
-                .put("leader", leaderOf(header.view()).toString())
+                .put("leader", header.isOpening() ? null : leaderOf(header.view()).toString())
                 .put("batch_count", block.batches().size())
                 .put(
                         "bytes",
@@ -112,8 +112,9 @@ record ChainJson(Genesis genesis, RecentChain chain) {
     }
 
     private NodeId leaderOf(long view) {
-        int orderers = genesis.ordering().size();
-        return genesis.leadersOfLap(view / orderers).get((int) (view % orderers));
+        Epoch own = epoch.at(Epoch.numberOfView(view));
+int orderers = own.ordering().size();
+        return own.leadersOfLap(view / orderers).get((int) (view % orderers));
     }
 
     private ObjectNode batch(int index, CertifiedBatch batch, boolean certified) {
@@ -127,8 +128,8 @@ record ChainJson(Genesis genesis, RecentChain chain) {
                 .put("cut", Json.time(header.cutMillis()))
                 .put("bytes", header.length())
                 .put("certified", certified)
-                .put("committee", genesis.storage().size())
-                .put("pieces_needed", genesis.piecesNeeded())
+                .put("committee", epoch.storage().size())
+                .put("pieces_needed", epoch.piecesNeeded())
                 .set("holders", holders);
     }
 

@@ -42,7 +42,7 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
     private static final Duration TIMEOUT_FOR_OUTCOME = Duration.ofSeconds(10);
 
     public ConsoleRoutes(GatewayServices services) {
-        this(services, new OnDemandMonitor(services.runtime(), services.verifier(), services.clientKey()));
+        this(services, new OnDemandMonitor(services.runtime(), services::verifier, services.clientKey()));
     }
 
     @Override
@@ -61,7 +61,7 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
     private void network(ApiCall call) throws InterruptedException {
         NetworkMonitor monitor = onDemand.monitor();
         List<LayerHealth> layers = monitor.layers();
-        call.answer(new NetworkJson(services.genesis()).of(layers, monitor.chain()));
+        call.answer(new NetworkJson(monitor.epoch()).of(layers, monitor.chain()));
         // The floor is raised after the answer is built, since its seal may be newer than any read before. The answer
         // has not been sent yet.
         monitor.chain()
@@ -125,6 +125,6 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
     }
 
     private ChainJson json(NetworkMonitor monitor) {
-        return new ChainJson(services.genesis(), monitor.chain());
+        return new ChainJson(services.epoch(), monitor.chain());
     }
 }

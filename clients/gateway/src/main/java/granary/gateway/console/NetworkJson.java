@@ -7,7 +7,7 @@ import granary.gateway.watch.RecentChain;
 import granary.gateway.watch.RecentThroughput;
 import granary.gateway.watch.ReportedStatus;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.state.Seal;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the network's health as JSON. What a node reports about itself is unverified, and goes under {@code says}. */
-record NetworkJson(Genesis genesis) {
+record NetworkJson(Epoch epoch) {
     ObjectNode of(List<LayerHealth> layers, RecentChain chain) {
         RecentThroughput throughput = chain.throughput();
         OptionalLong rate = throughput.resultsPerSecond();
         ObjectNode json = Json.object()
-                .put("name", genesis.name())
-                .put("network", genesis.network().toString())
-                .put("final_height", chain.finalHeight())
+                .put("name", epoch.name())
+                .put("network", epoch.network().toString())
+                .put("epoch", epoch.number()).put("final_height", chain.finalHeight())
                 .put("transactions_per_second", rate.isPresent() ? Long.valueOf(rate.getAsLong()) : null);
         json.set("latency", latency(throughput.latestLatenciesMillis()));
         json.set("seal", chain.newestSeal().map(NetworkJson::seal).orElse(null));
@@ -49,9 +49,7 @@ record NetworkJson(Genesis genesis) {
                 .put("node", node.node().toString())
                 .put(
                         "owner",
-                        genesis.members()
-                                .get(genesis.seat(node.node()).member())
-                                .name())
+                        epoch.seat(node.node()).isVacant() ? "nobody (vacant)" : epoch.ownerOf(node.node()).name())
                 .put("condition", node.condition().toString())
                 .put("charge", node.charge())
                 .set("says", reported(node.reported()));

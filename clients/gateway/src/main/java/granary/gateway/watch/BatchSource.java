@@ -92,7 +92,7 @@ final class BatchSource {
         }
         if (fetcher == null) {
             fetcher = runtime.host(
-                    verifier.genesis(),
+                    verifier.epoch(),
                     clientKey,
                     node -> node.layer() == Layer.STORAGE,
                     host -> new FetchMachine(new PieceFetcher(verifier, host)));

@@ -27,7 +27,7 @@ final class BlockSource implements PacedRequests.Sender {
     BlockSource(ClientRuntime runtime, Verifier verifier, Signer clientKey, RoundRobin orderers) {
         this.orderers = orderers;
         requester = runtime.host(
-                verifier.genesis(), clientKey, node -> node.layer() == Layer.ORDERING, RequestMachine::new);
+                verifier.epoch(), clientKey, node -> node.layer() == Layer.ORDERING, RequestMachine::new);
     }
 
     @Override

@@ -105,7 +105,7 @@ public final class ChainExplorer {
         return inTurn(deadlineNanos -> {
             var asked = new TreeMap<NodeId, Future<List<Signed<Attestation>>>>();
             FinalBlock block = fetch(receipt.height(), deadlineNanos);
-            for (NodeId executor : verifier.genesis().execution().nodes()) {
+            for (NodeId executor : verifier.epoch().execution().nodes()) {
                 asked.put(executor, queries.roots(executor, receipt.height(), receipt.height(), TIMEOUT_FOR_ROOTS));
             }
             for (int index = 0; index < block.certified.size(); index++) {
@@ -136,7 +136,7 @@ public final class ChainExplorer {
     private FinalBlock fetch(long height, long deadlineNanos) throws InterruptedException, TimeoutException {
         ChainSegment segment = segment(height, deadlineNanos);
         Block block = segment.blocks().getFirst();
-        boolean holds = verifier.storage().certificate(block.certificate()).holds();
+        boolean holds = verifier.at(block.header().votingEpoch()).storage().certificate(block.certificate()).holds();
         List<Boolean> certified = block.batches().stream()
                 .map(batch -> holds && batch.mayBeOrderedAt(block.header().timeMillis()))
                 .toList();

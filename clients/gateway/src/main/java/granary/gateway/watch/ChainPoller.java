@@ -31,7 +31,7 @@ final class ChainPoller {
         this.queries = queries;
         this.blocks = blocks;
         this.chain = chain;
-        orderers = new RoundRobin(queries.verifier().genesis().ordering().nodes(), statusPoller::seemsToWork);
+        orderers = new RoundRobin(queries.verifier().epoch().ordering().nodes(), statusPoller::seemsToWork);
     }
 
     void advance() throws InterruptedException {

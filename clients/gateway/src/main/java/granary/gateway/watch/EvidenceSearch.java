@@ -1,5 +1,8 @@
 package granary.gateway.watch;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
@@ -25,13 +28,13 @@ final class EvidenceSearch {
     private record Offence(String offender, Class<? extends Evidence> kind) {}
 
     /**
-     * What one node has shown so far. An honest node lists one valid item for each offence. A node that sends an
+     * What one node has shown so far. An honest node lists one valid item for each offence, and each epoch at most. A node that sends an
      * invalid or repeated item is not asked again until its record is dropped, which bounds the work that a Byzantine
      * node can cause.
      */
     private static final class Source {
         final long sinceNanos = System.nanoTime();
-        final Set<Offence> shown = new HashSet<>();
+        final List<Offence> shown = new ArrayList<>();
         boolean discredited;
     }
 
@@ -58,8 +61,9 @@ final class EvidenceSearch {
                 return;
             }
             Evidence evidence = item.get();
-            source.discredited = !provenFaults.provesFaulty(evidence)
-                    || !source.shown.add(new Offence(evidence.offender(), evidence.getClass()));
+            var offence = new Offence(evidence.offender(), evidence.getClass());
+source.discredited = !provenFaults.provesFaulty(evidence) || Collections.frequency(source.shown, offence) > provenFaults.epoch().number();
+source.shown.add(offence);
         }
     }
 }

@@ -2,7 +2,7 @@ package granary.gateway.watch;
 
 import granary.client.NodeQueries;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Monitors the network for the console. It owns the links to the nodes, and the loops that poll them for status,
+ * Monitors the network for the console, during one epoch. It owns the links to the nodes, and the loops that poll them for status,
  * blocks, seals and evidence.
  */
 public final class NetworkMonitor {
@@ -28,7 +28,7 @@ public final class NetworkMonitor {
 
     private final ExecutorService rounds = Executors.newVirtualThreadPerTaskExecutor();
     private final long beganNanos = System.nanoTime();
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final ProvenFaults provenFaults;
     private final OperatorClient operator;
     private final RecentChain chain = new RecentChain();
@@ -48,11 +48,11 @@ public final class NetworkMonitor {
             ProvenFaults provenFaults,
             Runnable eachSecond) {
         this.provenFaults = provenFaults;
-        genesis = verifier.genesis();
-        operator = OperatorClient.connect(runtime, genesis, clientKey);
-        statusPoller = new NodeStatusPoller(genesis, operator, chain);
+        epoch = verifier.epoch();
+        operator = OperatorClient.connect(runtime, epoch, clientKey);
+        statusPoller = new NodeStatusPoller(epoch, operator, chain);
         blocks = new BlockSource(
-                runtime, verifier, clientKey, new RoundRobin(genesis.ordering().nodes(), statusPoller::seemsToWork));
+                runtime, verifier, clientKey, new RoundRobin(epoch.ordering().nodes(), statusPoller::seemsToWork));
         batches = new BatchSource(runtime, verifier, clientKey);
         var queries = new NodeQueries(operator, verifier);
         explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(blocks)), batches);
@@ -70,7 +70,7 @@ public final class NetworkMonitor {
         repeat(Duration.ZERO, sampler::sampleNext);
         SealPoller.pair(queries, statusPoller, chain).forEach(feed -> repeat(BETWEEN_SEALS, feed::advance));
         for (Layer layer : Layer.values()) {
-            repeat(SECOND, new EvidenceSearch(genesis.committee(layer), operator, statusPoller, provenFaults)::askNext);
+            repeat(SECOND, new EvidenceSearch(epoch.committee(layer), operator, statusPoller, provenFaults)::askNext);
         }
         repeat(SECOND, eachSecond::run);
     }
@@ -83,9 +83,13 @@ public final class NetworkMonitor {
         chain.awaitSeal(beganNanos + NodeStatusPoller.TIMEOUT.toNanos());
         return Stream.of(Layer.values())
                 .map(layer ->
-                        LayerHealth.of(genesis.committee(layer), statusPoller.reportedStatuses(), provenFaults.all()))
+                        LayerHealth.of(epoch.committee(layer), statusPoller.reportedStatuses(), provenFaults.all()))
                 .toList();
     }
+
+    public Epoch epoch() {
+return epoch;
+}
 
     public RecentChain chain() {
         return chain;

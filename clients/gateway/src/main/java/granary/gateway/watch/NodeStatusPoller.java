@@ -1,6 +1,6 @@
 package granary.gateway.watch;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
@@ -20,26 +20,26 @@ final class NodeStatusPoller {
     /** A node may lag this much, since storage follows the chain only twice a second and any node may pause briefly. */
     private static final Duration ALLOWED_LAG = Duration.ofSeconds(5);
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final OperatorClient operator;
     private final RecentChain chain;
     private final Map<NodeId, ReportedStatus> reportedStatuses = new ConcurrentHashMap<>();
     private final Set<NodeId> asked = ConcurrentHashMap.newKeySet();
     private final CountDownLatch firstDone = new CountDownLatch(1);
 
-    NodeStatusPoller(Genesis genesis, OperatorClient operator, RecentChain chain) {
-        this.genesis = genesis;
+    NodeStatusPoller(Epoch epoch, OperatorClient operator, RecentChain chain) {
+        this.epoch = epoch;
         this.operator = operator;
         this.chain = chain;
     }
 
     void call() {
         long dueHeight = chain.finalHeightAt(System.nanoTime() - ALLOWED_LAG.toNanos());
-        CompletableFuture<?>[] answers = genesis.nodes().stream()
+        CompletableFuture<?>[] answers = epoch.nodes().stream()
                 .filter(asked::add)
                 .map(node -> ask(node, dueHeight))
                 .toArray(CompletableFuture[]::new);
-        if (answers.length == genesis.nodes().size()) {
+        if (answers.length == epoch.nodes().size()) {
             var _ = CompletableFuture.allOf(answers).thenRun(firstDone::countDown);
         }
     }

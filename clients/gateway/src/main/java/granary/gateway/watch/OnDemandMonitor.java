@@ -1,5 +1,6 @@
 package granary.gateway.watch;
 
+import java.util.function.Supplier;
 import granary.protocol.crypto.Signer;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
@@ -12,25 +13,30 @@ public final class OnDemandMonitor {
     private static final Duration LINGER = Duration.ofSeconds(45);
 
     private final ClientRuntime runtime;
-    private final Verifier verifier;
+    private final Supplier<Verifier> newest;
     private final Signer clientKey;
 
-    /** Evidence stays valid, so the proven faults are kept from one monitor to the next. */
-    private final ProvenFaults provenFaults;
+    /** Evidence stays valid, so the proven faults are kept from one monitor to the next. In a new epoch, seats may have new keys. */
+    private ProvenFaults provenFaults;
 
     private @Nullable NetworkMonitor monitor;
     private long lastUsedNanos;
 
-    public OnDemandMonitor(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
+    public OnDemandMonitor(ClientRuntime runtime, Supplier<Verifier> newest, Signer clientKey) {
         this.runtime = runtime;
-        this.verifier = verifier;
+        this.newest = newest;
         this.clientKey = clientKey;
-        provenFaults = new ProvenFaults(verifier);
+        provenFaults = new ProvenFaults(newest.get());
     }
 
     /** Returns the running monitor, or starts one. It stays open for a while after the last call. */
     public synchronized NetworkMonitor monitor() {
         lastUsedNanos = System.nanoTime();
+        Verifier verifier = newest.get();
+        if (!provenFaults.epoch().equals(verifier.epoch())) {
+            provenFaults = new ProvenFaults(verifier);
+            closeMonitor();
+        }
         if (monitor == null) {
             monitor = new NetworkMonitor(runtime, verifier, clientKey, provenFaults, this::closeIfUnused);
         }
@@ -38,7 +44,13 @@ public final class OnDemandMonitor {
     }
 
     private synchronized void closeIfUnused() {
-        if (monitor != null && System.nanoTime() - lastUsedNanos > LINGER.toNanos()) {
+        if (System.nanoTime() - lastUsedNanos > LINGER.toNanos()) {
+closeMonitor();
+}
+}
+
+private void closeMonitor() {
+if (monitor != null) {
             monitor.close();
             monitor = null;
         }

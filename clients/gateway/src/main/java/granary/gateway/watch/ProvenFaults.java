@@ -1,5 +1,8 @@
 package granary.gateway.watch;
 
+import granary.protocol.verify.Conviction;
+import granary.protocol.genesis.Epoch;
+import java.util.Optional;
 import granary.client.file.EvidenceFile;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Principal;
@@ -19,16 +22,22 @@ final class ProvenFaults {
         this.verifier = verifier;
     }
 
-    /** Verifies the evidence if need be, and returns whether this or earlier evidence proves the accused faulty. */
+    Epoch epoch() {
+        return verifier.epoch();
+    }
+
+    /**
+     * Verifies the evidence if need be, and returns whether this or earlier evidence holds against the accused. Only evidence
+     * against a seat's present key is a charge.
+     */
     boolean provesFaulty(Evidence evidence) {
         Principal accused = evidence.accused();
-        if (accused == null) {
-            return verifier.evidence(evidence).holds();
+        if (accused != null && charges.containsKey(accused)) {
+            return true;
         }
-        if (!charges.containsKey(accused) && verifier.evidence(evidence).holds()) {
-            charges.putIfAbsent(accused, new EvidenceFile(evidence).charge());
-        }
-        return charges.containsKey(accused);
+        Optional<Conviction> conviction = verifier.conviction(evidence);
+        conviction.flatMap(proven -> proven.offenderIn(epoch())).ifPresent(offender -> charges.putIfAbsent(offender, new EvidenceFile(evidence).charge()));
+        return conviction.isPresent();
     }
 
     Map<Principal, String> all() {

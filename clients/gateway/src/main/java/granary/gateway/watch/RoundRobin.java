@@ -1,5 +1,6 @@
 package granary.gateway.watch;
 
+import java.util.function.Supplier;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -10,26 +11,31 @@ import java.util.function.Predicate;
  * unhealthy.
  */
 final class RoundRobin {
-    private final List<NodeId> nodes;
+    private final Supplier<List<NodeId>> candidates;
     private final Predicate<NodeId> seemsToWork;
     private int place;
 
     RoundRobin(List<NodeId> nodes, Predicate<NodeId> seemsToWork) {
-        this.nodes = nodes;
+this(() -> nodes, seemsToWork);
+}
+
+RoundRobin(Supplier<List<NodeId>> candidates, Predicate<NodeId> seemsToWork) {
+this.candidates = candidates;
         this.seemsToWork = seemsToWork;
-        place = ThreadLocalRandom.current().nextInt(nodes.size());
+        place = ThreadLocalRandom.current().nextInt(candidates.get().size());
     }
 
     synchronized NodeId next() {
+List<NodeId> nodes = candidates.get();
         for (int step = 1; step <= nodes.size(); step++) {
             if (seemsToWork.test(nodes.get((place + step) % nodes.size()))) {
-                return advance(step);
+                return advance(nodes, step);
             }
         }
-        return advance(1);
+        return advance(nodes, 1);
     }
 
-    private NodeId advance(int step) {
+    private NodeId advance(List<NodeId> nodes, int step) {
         place = (place + step) % nodes.size();
         return nodes.get(place);
     }

@@ -37,7 +37,7 @@ final class SealPoller {
      * Returns two pollers that share no executor, so that a slow or Byzantine executor does not show as a slow ledger.
      */
     static List<SealPoller> pair(NodeQueries queries, NodeStatusPoller statusPoller, RecentChain chain) {
-        List<NodeId> executors = queries.verifier().genesis().execution().nodes();
+        List<NodeId> executors = queries.verifier().epoch().execution().nodes();
         int half = executors.size() / 2;
         return Stream.of(executors.subList(0, half), executors.subList(half, executors.size()))
                 .map(some -> new SealPoller(queries, new RoundRobin(some, statusPoller::seemsToWork), chain))

@@ -19,16 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** Fetches transactions that have run from the storage layer. It connects on first use, and is thread-safe. */
 public final class TransactionArchive {
     private final ClientRuntime runtime;
-    private final Verifier verifier;
+    private final Supplier<Verifier> newest;
     private final Signer clientKey;
     private final BatchSource batches;
     private @Nullable BlockSource blocks;
 
-    public TransactionArchive(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
+    public TransactionArchive(ClientRuntime runtime, Supplier<Verifier> newest, Signer clientKey) {
         this.runtime = runtime;
-        this.verifier = verifier;
+        this.newest = newest;
         this.clientKey = clientKey;
-        batches = new BatchSource(runtime, verifier, clientKey);
+        batches = new BatchSource(runtime, newest.get(), clientKey);
     }
 
     /**
@@ -39,7 +39,7 @@ public final class TransactionArchive {
     public Map<TransactionKey, Transaction> fetch(
             long height, Set<TransactionKey> wanted, Supplier<Duration> timeLeft, Consumer<Transaction> others)
             throws InterruptedException, TimeoutException {
-        Block block = new SegmentSearch(verifier, new PacedRequests(blocks()))
+        Block block = new SegmentSearch(newest.get(), new PacedRequests(blocks()))
                 .from(height, timeLeft.get())
                 .orElseThrow(() -> new TimeoutException("no orderer supplied block " + height))
                 .blocks()
@@ -64,9 +64,9 @@ public final class TransactionArchive {
         if (blocks == null) {
             blocks = new BlockSource(
                     runtime,
-                    verifier,
+newest.get(),
                     clientKey,
-                    new RoundRobin(verifier.genesis().ordering().nodes(), _ -> true));
+                    new RoundRobin(() -> newest.get().epoch().ordering().nodes(), node -> !newest.get().epoch().terms().seat(node).isVacant()));
         }
         return blocks;
     }

@@ -85,7 +85,7 @@ public final class Verifier {
 
     /** Returns a verifier like this one for any epoch of the same network. */
     public Verifier in(Epoch other) {
-        return new Verifier(other, scheme, batches.code());
+        return other.equals(epoch) ? this : new Verifier(other, scheme, batches.code());
     }
 
     /**

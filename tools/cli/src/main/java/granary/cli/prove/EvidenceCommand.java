@@ -1,5 +1,6 @@
 package granary.cli.prove;
 
+import granary.client.file.HandoverFile;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
@@ -10,7 +11,7 @@ import granary.client.file.EvidenceFile;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -82,28 +83,31 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
             return check.run(
                     common,
                     EvidenceFile::check,
-                    (file, genesis) -> new OfflineCheck.Proven(fields(file, genesis), sentence(file, genesis)));
+                    (file, known) -> {
+Epoch epoch = HandoverFile.carriedBy(check.text(), known).epoch();
+return new OfflineCheck.Proven(fields(file, epoch), sentence(file, epoch));
+});
         }
     }
 
     private static int gather(CommonOptions common, @Nullable Path folder) {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            Genesis genesis = ledger.genesis();
-            var silent = new ArrayList<>(genesis.nodes());
+            Epoch epoch = ledger.genesis();
+            var silent = new ArrayList<>(epoch.nodes());
             var items = new ArrayList<Map<String, Object>>();
             var lines = new ArrayList<String>();
             for (EvidenceFile file : ask(ledger, silent::remove)) {
-                Map<String, Object> item = fields(file, genesis);
-                lines.add(sentence(file, genesis));
+                Map<String, Object> item = fields(file, epoch);
+                lines.add(sentence(file, epoch));
                 if (folder != null) {
-                    item.put("file", export(file, genesis, folder).toString());
+                    item.put("file", export(file, epoch, folder).toString());
                     lines.add("  " + item.get("file"));
                 }
                 items.add(item);
             }
-            int answered = genesis.nodes().size() - silent.size();
+            int answered = epoch.nodes().size() - silent.size();
             lines.add("%d of %d nodes answered, with %d items of evidence."
-                    .formatted(answered, genesis.nodes().size(), items.size()));
+                    .formatted(answered, epoch.nodes().size(), items.size()));
             var shown = new LinkedHashMap<String, Object>();
             shown.put("evidence", items);
             shown.put("unanswered", silent.stream().map(NodeId::toString).toList());
@@ -124,35 +128,42 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
         asked.forEach((node, answer) -> answer.join().ifPresent(items -> {
             answered.accept(node);
             items.stream()
-                    .map(item -> new EvidenceFile(item.value()))
+                    .map(item -> EvidenceFile.of(item, queries.verifier()))
                     .forEach(file -> offences.putIfAbsent(file.evidence().offender() + " " + file.charge(), file));
         }));
         return offences.values();
     }
 
-    private static Path export(EvidenceFile file, Genesis genesis, Path folder) {
+    private static Path export(EvidenceFile file, Epoch epoch, Path folder) {
         String accused = file.evidence().offender().replace(':', '-');
         String tag = HashDomain.LEAF.hash(file.evidence()).toString().substring(0, 12);
         Path target = folder.resolve("%s-%s-%s.json".formatted(accused, file.kind(), tag));
         try {
             Files.createDirectories(folder);
-            AtomicFile.write(target, file.toJson(genesis));
+            AtomicFile.write(target, file.toJson(epoch));
             return target;
         } catch (IOException e) {
             throw new SetupException("cannot write " + target + ": " + e, e);
         }
     }
 
-    private static Map<String, Object> fields(EvidenceFile file, Genesis genesis) {
+    private static Map<String, Object> fields(EvidenceFile file, Epoch epoch) {
         var fields = new LinkedHashMap<String, Object>();
         fields.put("accused", file.evidence().offender());
-        fields.put("owner", file.owner(genesis));
+        fields.put("owner", file.owner(epoch));
         fields.put("kind", file.kind());
         fields.put("charge", file.charge());
+fields.put("epoch", file.epoch());
+file.key(epoch).ifPresent(key -> fields.put("key", key.toString()));
+fields.put("historic", file.isHistoric(epoch));
         return fields;
     }
 
-    private static String sentence(EvidenceFile file, Genesis genesis) {
-        return "%s, run by %s, %s.".formatted(file.evidence().offender(), file.owner(genesis), file.charge());
+    private static String sentence(EvidenceFile file, Epoch epoch) {
+        String sentence = "%s, run by %s, %s.".formatted(file.evidence().offender(), file.owner(epoch), file.charge());
+if (file.isHistoric(epoch)) {
+return sentence + " Retired keys could have made this up, so it convicts nobody.";
+}
+return epoch.number() == Epoch.FIRST_EPOCH ? sentence : sentence + " That was in epoch %d%s.".formatted(file.epoch(), file.key(epoch).map(key -> ", with the key " + key).orElse(""));
     }
 }

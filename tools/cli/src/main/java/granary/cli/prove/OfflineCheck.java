@@ -1,5 +1,7 @@
 package granary.cli.prove;
 
+import granary.client.file.ProofFile;
+import granary.client.file.HandoverFile;
 import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
@@ -27,11 +29,16 @@ final class OfflineCheck {
     /** A statement takes about a kilobyte for each entry. */
     private static final long MAX_BYTES = 512 << 20;
 
+    private static final String HISTORIC = "\nIts epoch has ended, and whoever has kept that epoch's keys could forge such a file. If you doubt it, ask the ledger for the same proof again.";
+
     @Parameters(paramLabel = "FILE", description = "The file to check.")
     Path file;
 
     @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The network's genesis file.")
     Path genesisFile;
+
+    @Option(names = "--handovers", paramLabel = "FILE", description = "The newest handovers, from a gateway's /v1/handovers. They show whether the file's signers have retired.")
+    @Nullable Path handoversFile;
 
     private @Nullable String text;
 
@@ -45,18 +52,20 @@ final class OfflineCheck {
         return text;
     }
 
-    <T> int run(
+    <T extends ProofFile> int run(
             CommonOptions common,
             BiFunction<String, Verifier, FileVerdict<T>> check,
-            BiFunction<T, Genesis, Proven> describe) {
-        Genesis genesis = GenesisFile.read(genesisFile);
+            BiFunction<T, Verifier, Proven> describe) {
+        Verifier known = verifier();
         var shown = new LinkedHashMap<String, Object>();
-        return switch (finding(check, genesis)) {
+        return switch (finding(check, known)) {
             case FileVerdict.Genuine<T>(T genuine) -> {
-                Proven proven = describe.apply(genuine, genesis);
+                Proven proven = describe.apply(genuine, known);
+boolean historic = genuine.isHistoric(known.epoch());
                 shown.put("valid", true);
-                shown.putAll(proven.fields());
-                common.print(shown, "Genuine. " + proven.forPeople());
+                shown.put("historic", historic);
+shown.putAll(proven.fields());
+                common.print(shown, historic ? "Genuine, but historic. " + proven.forPeople() + HISTORIC : "Genuine. " + proven.forPeople());
                 yield ExitCode.DONE;
             }
             case FileVerdict.NotGenuine<T>(String quoting) -> {
@@ -71,9 +80,18 @@ final class OfflineCheck {
         };
     }
 
-    private <T> FileVerdict<T> finding(BiFunction<String, Verifier, FileVerdict<T>> check, Genesis genesis) {
+    private Verifier verifier() {
+        var verifier = new Verifier(GenesisFile.read(genesisFile), Ed25519.SCHEME);
         try {
-            return check.apply(text(), new Verifier(genesis, Ed25519.SCHEME));
+            return handoversFile == null ? verifier : HandoverFile.read(AtomicFile.read(handoversFile, MAX_BYTES), verifier);
+        } catch (MalformedException e) {
+            throw new SetupException("cannot use " + handoversFile + ": " + SafeText.of(String.valueOf(e.getMessage())), e);
+        }
+    }
+
+    private <T> FileVerdict<T> finding(BiFunction<String, Verifier, FileVerdict<T>> check, Verifier known) {
+        try {
+            return check.apply(text(), known);
         } catch (MalformedException e) {
             throw new SetupException("cannot check " + file + ": " + SafeText.of(String.valueOf(e.getMessage())), e);
         }

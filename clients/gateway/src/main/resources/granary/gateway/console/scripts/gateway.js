@@ -54,6 +54,13 @@ export function ledger() {
   return opened;
 }
 
+/** The genesis with the newest handovers, by which a file of an ended epoch is known for historic. */
+export async function presentGenesis() {
+  const { genesis } = await ledger();
+  genesis.learn((await getJson(`v1/handovers?after=${genesis.epoch.number}`)).handovers);
+  return genesis;
+}
+
 async function open() {
   const genesis = Genesis.parse(await (await get('v1/genesis')).text());
   return { genesis, client: new GranaryClient({ genesis, gateway: location.origin, fetch: send }) };

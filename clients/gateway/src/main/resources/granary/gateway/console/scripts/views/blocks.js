@@ -28,7 +28,7 @@ export function blockTable(blocks, { brief = false } = {}) {
     ['Height', (block) => blockLink(block.height), 'figures'],
     ['Time (UTC)', (block) => h('time', brief ? clock(block.time) : dateTime(block.time))],
     !brief && ['Hash', (block) => shortHash(block.hash)],
-    !brief && ['Leader', (block) => block.leader],
+    !brief && ['Leader', (block) => block.leader ?? 'New epoch'],
     !brief && ['Batches', (block) => number(block.batch_count), 'number'],
     !brief && ['Size', (block) => (block.bytes > 0 ? bytes(block.bytes) : NONE), 'number'],
     ['Transactions', (block) => number(block.transactions), 'number'],
@@ -110,7 +110,7 @@ function header(block) {
   return facts([
     ['Hash', h('code', block.hash)],
     ['Parent', block.height > 1 ? blockLink(block.height - 1, h('code', block.parent)) : h('code', block.parent)],
-    ['Proposed by', `${block.leader}, in view ${number(block.view)}`],
+    ['Proposed by', block.leader ? `${block.leader}, in view ${number(block.view)}` : 'The members. It holds their charter, and opens a new epoch'],
     block.transactions !== null && ['Transactions', number(block.transactions)],
   ]);
 }

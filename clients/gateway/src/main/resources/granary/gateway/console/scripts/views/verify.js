@@ -10,7 +10,7 @@ import {
 } from '../../granary.js';
 import { h } from '../dom.js';
 import { amount, count, dateTime, number, spaced } from '../format.js';
-import { ledger } from '../gateway.js';
+import { ledger, presentGenesis } from '../gateway.js';
 import { operationList } from '../operations.js';
 import { accountLink, assetLink, blockLink, card, checks, facts, heading, journeyPath, load } from '../parts.js';
 import { cautionLine, memo } from './journey.js';
@@ -28,7 +28,7 @@ export function offer(file) {
 export async function verifyPage() {
   const { genesis } = await ledger();
   const result = h('div', { 'aria-live': 'polite' });
-  const check = (file) => load(result, 'Checking…', () => judge(genesis, file));
+  const check = (file) => load(result, 'Checking…', () => judge(file));
   const onchange = ({ target }) => {
     if (target.files.length > 0) check(target.files[0]);
     target.value = '';
@@ -79,7 +79,8 @@ function trust({ name, members }) {
   ];
 }
 
-async function judge(genesis, file) {
+async function judge(file) {
+  const genesis = await presentGenesis();
   if (file.size > MAX_FILE_BYTES) return unchecked(file, 'It is too large for a browser. Use the command line.');
   const text = await file.text();
   switch (fileKindOf(text)) {
@@ -110,14 +111,16 @@ function compare(genesis, text) {
   }
 }
 
+const HISTORIC = 'The keys that signed this file have since retired. If you doubt it, ask the ledger for the same proof again.';
+
 function show(file, finding, describe) {
   if (!finding.genuine) return refusal(file, finding);
   const [title, proven, after, tone = 'good'] = describe(finding.value);
   return verdict(
     tone,
-    title,
+    finding.historic ? `${title} (historic)` : title,
     file,
-    [proven && [h('h3.label', 'What it proves'), proven], h('h3.label', 'Checks'), checks(finding)],
+    [finding.historic && h('p', HISTORIC), proven && [h('h3.label', 'What it proves'), proven], h('h3.label', 'Checks'), checks(finding)],
     after,
   );
 }
