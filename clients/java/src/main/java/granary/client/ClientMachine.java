@@ -1,7 +1,5 @@
 package granary.client;
 
-import granary.protocol.port.HostScope;
-import granary.client.peer.EpochCheck;
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
@@ -11,6 +9,7 @@ import granary.client.answer.StatementAnswer;
 import granary.client.outcome.OutcomeResolver;
 import granary.client.outcome.TransactionWatcher;
 import granary.client.peer.ClockCheck;
+import granary.client.peer.EpochCheck;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.Floor;
 import granary.client.peer.LedgerClock;
@@ -44,6 +43,7 @@ import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
 import granary.protocol.port.Machine;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.RecordKey;
@@ -74,7 +74,7 @@ public final class ClientMachine implements Machine {
     private final int member;
     private final Signer memberKey;
     private final Host lifelongHost;
-private final Consumer<Verifier> entered;
+    private final Consumer<Verifier> entered;
     private final int networkTag;
     private final PeerHealth peerHealth;
     private final LedgerClock ledger;
@@ -135,7 +135,7 @@ private final Consumer<Verifier> entered;
 
     private void beginEpoch() {
         Epoch epoch = verifier.epoch();
-entered.accept(verifier);
+        entered.accept(verifier);
         scope = new HostScope(lifelongHost);
         host = scope.host();
         peerHealth.enter(epoch);
@@ -173,8 +173,8 @@ entered.accept(verifier);
         present = new PresentHeight(verifier, host, responseVerifier, peerHealth, floor);
         refusals = new RefusalReader(epoch, host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
-epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
-calls.enter(epoch, epochCheck, floor);
+        epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
+        calls.enter(epoch, epochCheck, floor);
     }
 
     /** Submits a transaction. One that is already pending or done gets the same outcome, height and position. */
@@ -184,17 +184,17 @@ calls.enter(epoch, epochCheck, floor);
             return;
         }
         calls.outcome(transaction.key(), timeoutMillis, answer, (millis, done) -> {
-var caller = new PendingTransaction.Caller(transaction, deadlineAfter(millis), done);
-        whenDue(transaction.key(), caller.deadlineMillis(), () -> outbox.submit(caller), done);
-});
+            var caller = new PendingTransaction.Caller(transaction, deadlineAfter(millis), done);
+            whenDue(transaction.key(), caller.deadlineMillis(), () -> outbox.submit(caller), done);
+        });
     }
 
     /** Waits for the outcome of a transaction that anybody may have sent. */
     public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> answer) {
         calls.outcome(key, timeoutMillis, answer, (millis, done) -> {
-long deadlineMillis = deadlineAfter(millis);
-        whenDue(key, deadlineMillis, () -> transactionWatcher.watch(key, deadlineMillis, done), done);
-});
+            long deadlineMillis = deadlineAfter(millis);
+            whenDue(key, deadlineMillis, () -> transactionWatcher.watch(key, deadlineMillis, done), done);
+        });
     }
 
     /** Reads one account, as {@link #read} does a range. */
@@ -205,10 +205,13 @@ long deadlineMillis = deadlineAfter(millis);
     /** Reads one record, as {@link #read} does a range. The type must be the one that is stored under such a key. */
     public <T extends RegisterRecord> void lookup(
             RecordKey key, Class<T> type, long timeoutMillis, Consumer<Optional<RecordReading<T>>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> lookups.record(key, type, millis, reading -> {
-            reading.ifPresent(found -> feeds.observe(found.proof()));
-            done.accept(reading);
-        }));
+        calls.read(
+                timeoutMillis,
+                answer,
+                (millis, done) -> lookups.record(key, type, millis, reading -> {
+                    reading.ifPresent(found -> feeds.observe(found.proof()));
+                    done.accept(reading);
+                }));
     }
 
     /** Serves {@link GranaryClient#feed}. The answer is empty if no executor proved a page in time. */
@@ -245,7 +248,11 @@ long deadlineMillis = deadlineAfter(millis);
             int maxEntries,
             long timeoutMillis,
             Consumer<StatementAnswer> answer) {
-        calls.make(timeoutMillis, new StatementAnswer.Unanswered(), answer, (millis, done) -> statements.fetch(account, fromMillis, toMillis, maxEntries, millis, done));
+        calls.make(
+                timeoutMillis,
+                new StatementAnswer.Unanswered(),
+                answer,
+                (millis, done) -> statements.fetch(account, fromMillis, toMillis, maxEntries, millis, done));
     }
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
@@ -294,7 +301,7 @@ long deadlineMillis = deadlineAfter(millis);
         if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
             sender.connected(node, outbox.launched());
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
-epochCheck.connected(node);
+            epochCheck.connected(node);
             receiptWatcher.connected(node, outbox.launched());
             transactionWatcher.connected(node);
             reads.connected(node);
@@ -351,7 +358,7 @@ epochCheck.connected(node);
             case ClientMessage.Displaced(var displacement) ->
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
-case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
+            case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
             case ChainMessage.Tip tip -> present.reply(executor, tip);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply ->
@@ -396,5 +403,4 @@ case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.rep
     private long deadlineAfter(long timeoutMillis) {
         return host.clock().steadyMillis() + timeoutMillis;
     }
-
 }

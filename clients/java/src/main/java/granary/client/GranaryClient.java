@@ -1,7 +1,5 @@
 package granary.client;
 
-import granary.protocol.genesis.Epoch;
-import java.util.Objects;
 import granary.client.answer.AccountReading;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
@@ -11,7 +9,7 @@ import granary.client.answer.StatementAnswer;
 import granary.client.answer.WholeStateReading;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.keys.KeyLog;
@@ -36,6 +34,7 @@ import granary.runtime.HostedClient;
 import granary.runtime.monitor.ThrottledLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -62,7 +61,7 @@ public final class GranaryClient implements AutoCloseable {
     }
 
     private final HostedClient<ClientMachine> hosted;
-private final AtomicReference<Verifier> newest;
+    private final AtomicReference<Verifier> newest;
     private final AtomicLong floor = new AtomicLong();
     private final AtomicLong freshReads = new AtomicLong();
 
@@ -75,7 +74,7 @@ private final AtomicReference<Verifier> newest;
     private volatile Optional<String> clockDoubt = Optional.empty();
 
     private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest) {
-this.newest = newest;
+        this.newest = newest;
         this.hosted = hosted;
     }
 
@@ -91,7 +90,14 @@ this.newest = newest;
     public static GranaryClient connect(
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
         var newest = new AtomicReference<>(verifier);
-var client = new GranaryClient(runtime.host(verifier.epoch(), clientKey, dialed, host -> new ClientMachine(verifier.in(host.membership().epoch()), member, clientKey, host, newest::set)), newest);
+        var client = new GranaryClient(
+                runtime.host(
+                        verifier.epoch(),
+                        clientKey,
+                        dialed,
+                        host -> new ClientMachine(
+                                verifier.in(host.membership().epoch()), member, clientKey, host, newest::set)),
+                newest);
         var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
         return client;
     }
@@ -99,9 +105,8 @@ var client = new GranaryClient(runtime.host(verifier.epoch(), clientKey, dialed,
     /** Returns the disperser and the two executors that a member asks first, which suffice while nothing fails. */
     public static Set<NodeId> firstChoices(Epoch epoch, int member) {
         var nodes = new TreeSet<>(ExecutorSelector.order(epoch, member).subList(0, 2));
-        nodes.addAll(epoch.disperserOf(member)
-                .map(List::of)
-                .orElse(epoch.storage().nodes()));
+        nodes.addAll(
+                epoch.disperserOf(member).map(List::of).orElse(epoch.storage().nodes()));
         return nodes;
     }
 

@@ -43,7 +43,7 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
                     }
                     MalformedException.require(root.signer() == executor.index(), "a root is another executor's");
                     Verifier own = verifier.at(verifier.epoch().ofHeight(height).number());
-roots.add(own.execution().attestation(root).orThrow().value());
+                    roots.add(own.execution().attestation(root).orThrow().value());
                 }
                 if (page.isEmpty()) {
                     break;

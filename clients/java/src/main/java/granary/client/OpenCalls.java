@@ -1,19 +1,20 @@
 package granary.client;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.List;
-import granary.client.peer.Floor;
 import granary.client.answer.Answer;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
+import granary.client.peer.EpochCheck;
+import granary.client.peer.Floor;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.genesis.Timing;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import granary.client.peer.EpochCheck;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps the calls that have no answer yet, so that each can be made again in a new epoch. An answer reaches its caller, and
  * the floor that callers see, only once the {@link EpochCheck} shows that the keys which proved it have not retired.
@@ -47,7 +48,9 @@ final class OpenCalls {
     void enter(Epoch epoch, EpochCheck epochCheck, Floor floor) {
         check = epochCheck;
         provenFloor = floor;
-        floor.raise(Math.max(restoredFloor, epoch.number() == Epoch.FIRST_EPOCH ? 0 : epoch.start().height() + 1));
+        floor.raise(Math.max(
+                restoredFloor,
+                epoch.number() == Epoch.FIRST_EPOCH ? 0 : epoch.start().height() + 1));
         List.copyOf(open).forEach(Call::make);
     }
 
@@ -71,7 +74,8 @@ final class OpenCalls {
 
     /** @param unanswered what the caller gets if nothing is proven in time */
     <T> void make(long timeoutMillis, T unanswered, Consumer<T> answer, Maker<T> maker) {
-        var call = new Call<>(clock.steadyMillis() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS), unanswered, answer, maker);
+        var call = new Call<>(
+                clock.steadyMillis() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS), unanswered, answer, maker);
         open.add(call);
         call.make();
     }
@@ -120,7 +124,8 @@ final class OpenCalls {
         private long lastedBeyondMillis(T answer) {
             return switch (answer) {
                 case Answer.Expired expired -> expired.key().id().closesMillis(timing);
-                case Answer.Refused refused when !refused.proof().isOwn() -> refused.key().id().closesMillis(timing);
+                case Answer.Refused refused
+                when !refused.proof().isOwn() -> refused.key().id().closesMillis(timing);
                 default -> EpochCheck.ANY_TIME;
             };
         }

@@ -1,7 +1,7 @@
 package granary.gateway.api;
 
-import granary.client.file.HandoverFile;
 import granary.client.answer.RangeReading;
+import granary.client.file.HandoverFile;
 import granary.client.keys.KeyProgress;
 import granary.gateway.access.Revocations;
 import granary.gateway.http.ApiCall;
@@ -42,7 +42,7 @@ public record AboutRoutes(
         routes.get("/health", admission.admit(RequestClass.MONITORING, this::health));
         routes.get("/metrics", admission.admit(RequestClass.MONITORING, call -> metrics(call, admission)));
         routes.get("/v1/genesis", admission.admit(RequestClass.READING, this::genesis));
-routes.get("/v1/handovers", admission.admit(RequestClass.LISTING, this::handovers, "after"));
+        routes.get("/v1/handovers", admission.admit(RequestClass.LISTING, this::handovers, "after"));
         routes.get("/v1/errors", admission.admit(RequestClass.PUBLIC, AboutRoutes::errors));
     }
 
@@ -128,7 +128,8 @@ routes.get("/v1/handovers", admission.admit(RequestClass.LISTING, this::handover
     }
 
     private void handovers(ApiCall call) {
-        call.answer(HandoverFile.toJson(services.epoch(), call.queryNumber("after").orElse(0L)));
+        call.answer(
+                HandoverFile.toJson(services.epoch(), call.queryNumber("after").orElse(0L)));
     }
 
     private static void errors(ApiCall call) {

@@ -1,6 +1,5 @@
 package granary.gateway.api;
 
-import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.client.trade.ProofBundle;
 import granary.gateway.http.ApiCall;
@@ -8,6 +7,7 @@ import granary.gateway.http.Problem;
 import granary.gateway.keys.KeyLogs;
 import granary.gateway.keys.RequestKeys;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;

@@ -1,11 +1,11 @@
 package granary.gateway.api;
 
-import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.gateway.http.Problem;
 import granary.gateway.keys.KeyOutcome;
 import granary.gateway.watch.TransactionArchive;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Transaction;
@@ -106,12 +106,16 @@ public final class Receipts {
     }
 
     private CompletableFuture<Answer> ask(TransactionKey key, Duration timeout) {
-        return answers.find(key).filter(this::isOfPresentEpoch).map(CompletableFuture::completedFuture).orElseGet(() -> client.outcome(key, timeout));
+        return answers.find(key)
+                .filter(this::isOfPresentEpoch)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> client.outcome(key, timeout));
     }
 
     /** A client takes no answer of an ended epoch. An expiry does not name its own, so it is kept only during the first. */
     private boolean isOfPresentEpoch(Answer answer) {
-        long epoch = answer instanceof Answer.Saved saved ? saved.receipt().seal().epoch() : Epoch.FIRST_EPOCH;
+        long epoch =
+                answer instanceof Answer.Saved saved ? saved.receipt().seal().epoch() : Epoch.FIRST_EPOCH;
         return epoch == client.epoch().number();
     }
 

@@ -41,7 +41,9 @@ record ChainJson(Epoch epoch, RecentChain chain) {
         ObjectNode json = outline(BlockOutline.of(block.block()));
         json.putObject("finalization")
                 .put("height", block.finalizedHeight())
-                .put("committee", epoch.at(block.finalization().epoch()).ordering().size())
+                .put(
+                        "committee",
+                        epoch.at(block.finalization().epoch()).ordering().size())
                 .set("orderers", signers(block.finalization().voters()));
         List<CertifiedBatch> certified = block.block().certificate().certified();
         ArrayNode batches = json.putArray("batches");
@@ -64,7 +66,8 @@ record ChainJson(Epoch epoch, RecentChain chain) {
     }
 
     ObjectNode journey(TransactionJourney journey) {
-        Optional<Attestation> agreed = journey.agreed(epoch.ofHeight(journey.receipt().height()).execution().quorum());
+        Optional<Attestation> agreed = journey.agreed(
+                epoch.ofHeight(journey.receipt().height()).execution().quorum());
         ObjectNode json = Json.object()
                 .put("batch_index", journey.batch().index())
                 .put("place", journey.place())
@@ -97,7 +100,9 @@ record ChainJson(Epoch epoch, RecentChain chain) {
                 .put("hash", header.digest().toString())
                 .put("parent", header.parent().toString())
                 .put("view", header.view())
-                .put("leader", header.isOpening() ? null : leaderOf(header.view()).toString())
+                .put(
+                        "leader",
+                        header.isOpening() ? null : leaderOf(header.view()).toString())
                 .put("batch_count", block.batches().size())
                 .put(
                         "bytes",
@@ -113,7 +118,7 @@ record ChainJson(Epoch epoch, RecentChain chain) {
 
     private NodeId leaderOf(long view) {
         Epoch own = epoch.at(Epoch.numberOfView(view));
-int orderers = own.ordering().size();
+        int orderers = own.ordering().size();
         return own.leadersOfLap(view / orderers).get((int) (view % orderers));
     }
 

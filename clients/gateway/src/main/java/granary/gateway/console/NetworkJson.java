@@ -22,7 +22,8 @@ record NetworkJson(Epoch epoch) {
         ObjectNode json = Json.object()
                 .put("name", epoch.name())
                 .put("network", epoch.network().toString())
-                .put("epoch", epoch.number()).put("final_height", chain.finalHeight())
+                .put("epoch", epoch.number())
+                .put("final_height", chain.finalHeight())
                 .put("transactions_per_second", rate.isPresent() ? Long.valueOf(rate.getAsLong()) : null);
         json.set("latency", latency(throughput.latestLatenciesMillis()));
         json.set("seal", chain.newestSeal().map(NetworkJson::seal).orElse(null));
@@ -49,7 +50,9 @@ record NetworkJson(Epoch epoch) {
                 .put("node", node.node().toString())
                 .put(
                         "owner",
-                        epoch.seat(node.node()).isVacant() ? "nobody (vacant)" : epoch.ownerOf(node.node()).name())
+                        epoch.seat(node.node()).isVacant()
+                                ? "nobody (vacant)"
+                                : epoch.ownerOf(node.node()).name())
                 .put("condition", node.condition().toString())
                 .put("charge", node.charge())
                 .set("says", reported(node.reported()));

@@ -26,8 +26,8 @@ final class BlockSource implements PacedRequests.Sender {
 
     BlockSource(ClientRuntime runtime, Verifier verifier, Signer clientKey, RoundRobin orderers) {
         this.orderers = orderers;
-        requester = runtime.host(
-                verifier.epoch(), clientKey, node -> node.layer() == Layer.ORDERING, RequestMachine::new);
+        requester =
+                runtime.host(verifier.epoch(), clientKey, node -> node.layer() == Layer.ORDERING, RequestMachine::new);
     }
 
     @Override

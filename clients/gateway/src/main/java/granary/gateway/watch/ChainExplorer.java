@@ -136,7 +136,10 @@ public final class ChainExplorer {
     private FinalBlock fetch(long height, long deadlineNanos) throws InterruptedException, TimeoutException {
         ChainSegment segment = segment(height, deadlineNanos);
         Block block = segment.blocks().getFirst();
-        boolean holds = verifier.at(block.header().votingEpoch()).storage().certificate(block.certificate()).holds();
+        boolean holds = verifier.at(block.header().votingEpoch())
+                .storage()
+                .certificate(block.certificate())
+                .holds();
         List<Boolean> certified = block.batches().stream()
                 .map(batch -> holds && batch.mayBeOrderedAt(block.header().timeMillis()))
                 .toList();

@@ -1,19 +1,17 @@
 package granary.gateway.watch;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Polls the nodes of one layer in turn for new evidence of Byzantine behaviour. */
 final class EvidenceSearch {
@@ -62,8 +60,10 @@ final class EvidenceSearch {
             }
             Evidence evidence = item.get();
             var offence = new Offence(evidence.offender(), evidence.getClass());
-source.discredited = !provenFaults.provesFaulty(evidence) || Collections.frequency(source.shown, offence) > provenFaults.epoch().number();
-source.shown.add(offence);
+            source.discredited = !provenFaults.provesFaulty(evidence)
+                    || Collections.frequency(source.shown, offence)
+                            > provenFaults.epoch().number();
+            source.shown.add(offence);
         }
     }
 }

@@ -44,7 +44,10 @@ final class LatencySampler {
         Block block = next.take();
         List<CertifiedBatch> certified = block.certificate().certified();
         CertifiedBatch chosen = certified.get(ThreadLocalRandom.current().nextInt(certified.size()));
-        if (verifier.at(block.header().votingEpoch()).storage().certificate(block.certificate()).holds()) {
+        if (verifier.at(block.header().votingEpoch())
+                .storage()
+                .certificate(block.certificate())
+                .holds()) {
             batches.transactions(chosen, TIMEOUT).ifPresent(batch -> chain.sampled(block.height(), idTimes(batch)));
         }
     }

@@ -88,8 +88,8 @@ public final class NetworkMonitor {
     }
 
     public Epoch epoch() {
-return epoch;
-}
+        return epoch;
+    }
 
     public RecentChain chain() {
         return chain;

@@ -1,10 +1,10 @@
 package granary.gateway.watch;
 
-import java.util.function.Supplier;
 import granary.protocol.crypto.Signer;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link NetworkMonitor} only while somebody is using the console. It is thread-safe. */
@@ -45,12 +45,12 @@ public final class OnDemandMonitor {
 
     private synchronized void closeIfUnused() {
         if (System.nanoTime() - lastUsedNanos > LINGER.toNanos()) {
-closeMonitor();
-}
-}
+            closeMonitor();
+        }
+    }
 
-private void closeMonitor() {
-if (monitor != null) {
+    private void closeMonitor() {
+        if (monitor != null) {
             monitor.close();
             monitor = null;
         }

@@ -1,13 +1,13 @@
 package granary.gateway.watch;
 
-import granary.protocol.verify.Conviction;
-import granary.protocol.genesis.Epoch;
-import java.util.Optional;
 import granary.client.file.EvidenceFile;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Principal;
+import granary.protocol.verify.Conviction;
 import granary.protocol.verify.Verifier;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -36,7 +36,9 @@ final class ProvenFaults {
             return true;
         }
         Optional<Conviction> conviction = verifier.conviction(evidence);
-        conviction.flatMap(proven -> proven.offenderIn(epoch())).ifPresent(offender -> charges.putIfAbsent(offender, new EvidenceFile(evidence).charge()));
+        conviction
+                .flatMap(proven -> proven.offenderIn(epoch()))
+                .ifPresent(offender -> charges.putIfAbsent(offender, new EvidenceFile(evidence).charge()));
         return conviction.isPresent();
     }
 

@@ -1,10 +1,10 @@
 package granary.gateway.watch;
 
-import java.util.function.Supplier;
 import granary.protocol.genesis.NodeId;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Picks nodes in round-robin order, so that no Byzantine node is relied on for long, and skips those that seem
@@ -16,17 +16,17 @@ final class RoundRobin {
     private int place;
 
     RoundRobin(List<NodeId> nodes, Predicate<NodeId> seemsToWork) {
-this(() -> nodes, seemsToWork);
-}
+        this(() -> nodes, seemsToWork);
+    }
 
-RoundRobin(Supplier<List<NodeId>> candidates, Predicate<NodeId> seemsToWork) {
-this.candidates = candidates;
+    RoundRobin(Supplier<List<NodeId>> candidates, Predicate<NodeId> seemsToWork) {
+        this.candidates = candidates;
         this.seemsToWork = seemsToWork;
         place = ThreadLocalRandom.current().nextInt(candidates.get().size());
     }
 
     synchronized NodeId next() {
-List<NodeId> nodes = candidates.get();
+        List<NodeId> nodes = candidates.get();
         for (int step = 1; step <= nodes.size(); step++) {
             if (seemsToWork.test(nodes.get((place + step) % nodes.size()))) {
                 return advance(nodes, step);

@@ -64,9 +64,11 @@ public final class TransactionArchive {
         if (blocks == null) {
             blocks = new BlockSource(
                     runtime,
-newest.get(),
+                    newest.get(),
                     clientKey,
-                    new RoundRobin(() -> newest.get().epoch().ordering().nodes(), node -> !newest.get().epoch().terms().seat(node).isVacant()));
+                    new RoundRobin(
+                            () -> newest.get().epoch().ordering().nodes(),
+                            node -> !newest.get().epoch().terms().seat(node).isVacant()));
         }
         return blocks;
     }

@@ -1,15 +1,14 @@
 package granary.client.file;
 
-import granary.protocol.genesis.Epoch;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Principal;
 import granary.protocol.verify.Conviction;
 import granary.protocol.verify.Verified;
-import java.util.Optional;
-import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.Principal;
 import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
+import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -35,8 +34,12 @@ public record EvidenceFile(Evidence evidence, long epoch) implements ProofFile {
         return ProofJson.check(
                 json,
                 FORMAT,
-verifier, (proof, own) -> of(own.evidence(ProofJson.decode(proof, "evidence", Evidence::read)).orThrow(), own));
-}
+                verifier,
+                (proof, own) -> of(
+                        own.evidence(ProofJson.decode(proof, "evidence", Evidence::read))
+                                .orThrow(),
+                        own));
+    }
 
     public String kind() {
         return switch (evidence) {
@@ -65,7 +68,9 @@ verifier, (proof, own) -> of(own.evidence(ProofJson.decode(proof, "evidence", Ev
     /** Returns the name of the member that ran the accused node. */
     public String owner(Epoch known) {
         Principal accused = evidence.accused();
-        return accused == null ? "several members" : known.at(epoch).ownerOf(accused).name();
+        return accused == null
+                ? "several members"
+                : known.at(epoch).ownerOf(accused).name();
     }
 
     /** Returns the key that the evidence convicts, unless it is against a whole layer. */
@@ -75,7 +80,8 @@ verifier, (proof, own) -> of(own.evidence(ProofJson.decode(proof, "evidence", Ev
 
     @Override
     public boolean isHistoric(Epoch known) {
-        return known.knows(epoch) && Conviction.of(evidence, known.at(epoch), known).historic();
+        return known.knows(epoch)
+                && Conviction.of(evidence, known.at(epoch), known).historic();
     }
 
     @Override
@@ -85,12 +91,13 @@ verifier, (proof, own) -> of(own.evidence(ProofJson.decode(proof, "evidence", Ev
                 .put("owner", owner(known))
                 .put("kind", kind())
                 .put("charge", charge());
-if (epoch > Epoch.FIRST_EPOCH) {
-json.put("epoch", epoch);
-key(known).ifPresent(key -> json.put("key", key.toString()));
-}
-ObjectNode proof = json.putObject("proof").put("evidence", HexFormat.of().formatHex(evidence.encode()));
-HandoverFile.putInto(proof, epoch, known);
+        if (epoch > Epoch.FIRST_EPOCH) {
+            json.put("epoch", epoch);
+            key(known).ifPresent(key -> json.put("key", key.toString()));
+        }
+        ObjectNode proof =
+                json.putObject("proof").put("evidence", HexFormat.of().formatHex(evidence.encode()));
+        HandoverFile.putInto(proof, epoch, known);
         return json.toPrettyString() + "\n";
     }
 }

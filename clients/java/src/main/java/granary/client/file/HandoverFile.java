@@ -1,13 +1,14 @@
 package granary.client.file;
 
+import granary.protocol.chain.Handover;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.codec.LayoutReader;
 import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.verify.Verifier;
-import java.util.List;
-import granary.protocol.chain.Handover;
 import java.util.HexFormat;
+import java.util.List;
+
 /** Writes and verifies a list of handovers as JSON, alone or inside a proof. It takes a reader from genesis to a later epoch. */
 public final class HandoverFile {
     static final String FIELD = "handovers";
@@ -44,13 +45,19 @@ public final class HandoverFile {
 
     /** Adds the handovers that lead to an epoch. A proof of the first epoch has no such field. */
     public static void putInto(ObjectNode proof, long epoch, Epoch known) {
-        leadingTo(epoch, known).forEach(handover -> proof.withArrayProperty(FIELD).add(hex(handover)));
+        leadingTo(epoch, known)
+                .forEach(handover -> proof.withArrayProperty(FIELD).add(hex(handover)));
     }
 
     /** Returns the verifier that also knows the handovers of a list, which may be missing. */
     public static Verifier follow(JsonNode list, Verifier verifier) {
         MalformedException.require(list.isMissingNode() || list.isArray(), "the handovers are not a list");
-        return MalformedException.naming(FIELD, () -> verifier.after(list.valueStream().map(HandoverFile::decode).toList()).orThrow().value());
+        return MalformedException.naming(
+                FIELD,
+                () -> verifier.after(
+                                list.valueStream().map(HandoverFile::decode).toList())
+                        .orThrow()
+                        .value());
     }
 
     private static String hex(Handover handover) {

@@ -1,12 +1,11 @@
 package granary.client.file;
 
-import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
@@ -108,7 +107,9 @@ public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof
         return ProofJson.check(
                 json,
                 FORMAT,
-                verifier, (proof, own) -> ProofJson.decode(proof, "payment", PaymentFile::read).verify(own));
+                verifier,
+                (proof, own) ->
+                        ProofJson.decode(proof, "payment", PaymentFile::read).verify(own));
     }
 
     public TransactionKey transaction() {
@@ -175,7 +176,7 @@ public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof
         var proof = new LayoutWriter().put(chain).put(account).put(asset);
         ObjectNode json = ProofJson.begin(FORMAT, known).setAll(fields());
         ObjectNode parts = json.putObject("proof").put("payment", HexFormat.of().formatHex(proof.toArray()));
-HandoverFile.putInto(parts, EpochSpan.of(chain, account, asset).newest(), known);
+        HandoverFile.putInto(parts, EpochSpan.of(chain, account, asset).newest(), known);
         return json.toPrettyString() + "\n";
     }
 
@@ -220,7 +221,7 @@ HandoverFile.putInto(parts, EpochSpan.of(chain, account, asset).newest(), known)
         });
         verifier.register().record(account).orThrow();
         verifier.register().record(asset).orThrow();
-verifier.statements().dated(chain, account.seal()).orThrow();
+        verifier.statements().dated(chain, account.seal()).orThrow();
         return this;
     }
 }

@@ -1,6 +1,7 @@
 package granary.client.file;
 
 import granary.protocol.genesis.Epoch;
+
 /** A file that proves something to whoever has the genesis file. It carries the handovers that lead to its signers. */
 public sealed interface ProofFile permits ReceiptFile, PaymentFile, StatementFile, EvidenceFile {
     /**

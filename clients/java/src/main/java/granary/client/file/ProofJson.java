@@ -1,11 +1,10 @@
 package granary.client.file;
 
-import granary.protocol.genesis.Epoch;
-import granary.protocol.verify.Verifier;
 import granary.protocol.codec.JsonErrors;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.function.BiFunction;
@@ -63,7 +62,8 @@ final class ProofJson {
     }
 
     /** @param verify reads and checks the proof, and throws {@link MalformedException} unless it holds */
-    static <T extends ProofFile> FileVerdict<T> check(String json, String format, Verifier known, BiFunction<JsonNode, Verifier, T> verify) {
+    static <T extends ProofFile> FileVerdict<T> check(
+            String json, String format, Verifier known, BiFunction<JsonNode, Verifier, T> verify) {
         JsonNode shown = parse(json);
         try {
             requireKind(shown, format, known.epoch());
@@ -78,7 +78,8 @@ final class ProofJson {
 
     static void requireKind(JsonNode file, String format, Epoch epoch) {
         MalformedException.require(format.equals(text(file, "format")), "the format is not " + format);
-        MalformedException.require(epoch.network().toString().equals(text(file, "network")), "it names another network");
+        MalformedException.require(
+                epoch.network().toString().equals(text(file, "network")), "it names another network");
     }
 
     /** The reader's own handover of an epoch may have other signers than the file's. */

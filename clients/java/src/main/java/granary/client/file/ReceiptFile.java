@@ -1,10 +1,9 @@
 package granary.client.file;
 
-import granary.protocol.genesis.Epoch;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.ProvenBlock;
@@ -100,7 +99,7 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) implement
                 .put("block", HEX.formatHex(receipt.block().encode()))
                 .put("seal", HEX.formatHex(receipt.seal().encode()));
         proof.displacement().ifPresent(executors -> parts.put("displacement", HEX.formatHex(executors.encode())));
-HandoverFile.putInto(parts, receipt.seal().epoch(), known);
+        HandoverFile.putInto(parts, receipt.seal().epoch(), known);
         return json.toPrettyString() + "\n";
     }
 

@@ -1,16 +1,16 @@
 package granary.client.file;
 
 import granary.protocol.chain.Handover;
-import granary.protocol.codec.LayoutWriter;
-import java.util.ArrayList;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.EntryChainPage;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -64,15 +64,21 @@ final class StatementCsv {
                 csv,
                 boundary("closing", statement, statement.toMillis(), statement.closing())
                         .put("proof", hex(with(List.of(), statement))));
-        String digits = HexFormat.of().formatHex(new LayoutWriter().each(handovers).toArray());
+        String digits =
+                HexFormat.of().formatHex(new LayoutWriter().each(handovers).toArray());
         for (int from = 0; from < digits.length(); from += DIGITS_PER_CELL) {
-            csv.append(HANDOVER_ROW).append(digits, from, Math.min(digits.length(), from + DIGITS_PER_CELL)).append("\r\n");
+            csv.append(HANDOVER_ROW)
+                    .append(digits, from, Math.min(digits.length(), from + DIGITS_PER_CELL))
+                    .append("\r\n");
         }
     }
 
     /** Reads the handovers, without verifying them. */
     static List<Handover> handoversIn(String text) {
-        String cell = text.lines().filter(line -> line.startsWith(HANDOVER_ROW)).map(line -> line.substring(HANDOVER_ROW.length())).collect(Collectors.joining("", HEX_MARK, ""));
+        String cell = text.lines()
+                .filter(line -> line.startsWith(HANDOVER_ROW))
+                .map(line -> line.substring(HANDOVER_ROW.length()))
+                .collect(Collectors.joining("", HEX_MARK, ""));
         return decode(cell, in -> {
             var handovers = new ArrayList<Handover>();
             while (in.remaining() > 0) {
@@ -166,7 +172,9 @@ final class StatementCsv {
     private static List<String> lines(String text) {
         return text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0)
                 .stripTrailing()
-.lines().filter(line -> !line.startsWith(HANDOVER_ROW)).toList();
+                .lines()
+                .filter(line -> !line.startsWith(HANDOVER_ROW))
+                .toList();
     }
 
     private static String hex(Encodable value) {

@@ -1,10 +1,8 @@
 package granary.client.file;
 
 import granary.protocol.chain.Handover;
-import granary.protocol.genesis.Epoch;
-import java.util.List;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.verify.Verifier;
 import java.io.IOException;
@@ -12,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,7 +25,9 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
     public static FileVerdict<StatementFile> check(String text, Verifier verifier) {
         if (StatementCsv.isOne(text)) {
             try {
-                StatementFile file = verified(StatementCsv.proofIn(text), verifier.after(StatementCsv.handoversIn(text)).orThrow().value());
+                StatementFile file = verified(
+                        StatementCsv.proofIn(text),
+                        verifier.after(StatementCsv.handoversIn(text)).orThrow().value());
                 StatementCsv.compare(text, file.toCsv());
                 return new FileVerdict.Genuine<>(file);
             } catch (MalformedException e) {
@@ -36,7 +37,8 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
         return ProofJson.check(
                 text,
                 FORMAT,
-                verifier, (proof, own) -> verified(ProofJson.decode(proof, "statement", AccountStatement::read), own));
+                verifier,
+                (proof, own) -> verified(ProofJson.decode(proof, "statement", AccountStatement::read), own));
     }
 
     @Override
@@ -104,8 +106,9 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
         ObjectNode json = putSummary(ProofJson.begin(FORMAT, known));
         ArrayNode entries = json.putArray("entries");
         statement.entries().forEach(entry -> EntryJson.putInto(entries.addObject(), entry, statement.scale()));
-        ObjectNode proof = json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
-HandoverFile.putInto(proof, epochs().newest(), known);
+        ObjectNode proof =
+                json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
+        HandoverFile.putInto(proof, epochs().newest(), known);
         return json;
     }
 

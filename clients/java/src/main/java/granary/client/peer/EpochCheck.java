@@ -1,18 +1,18 @@
 package granary.client.peer;
 
-import granary.protocol.verify.Rejected;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import granary.protocol.chain.BlockHeader;
-import java.util.List;
-import granary.protocol.port.Host;
-import granary.protocol.verify.Verifier;
-import granary.protocol.genesis.Epoch;
-import granary.protocol.verify.Fault;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verifier;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Shows that the client's epoch has not ended, or only just. A liar with retired executors' keys could otherwise answer a
@@ -65,7 +65,8 @@ public final class EpochCheck {
     private boolean confirming;
     private boolean repeating;
 
-    public EpochCheck(Verifier verifier, Host host, ResponseVerifier checks, PeerHealth peerHealth, LedgerClock ledger) {
+    public EpochCheck(
+            Verifier verifier, Host host, ResponseVerifier checks, PeerHealth peerHealth, LedgerClock ledger) {
         this.verifier = verifier;
         this.host = host;
         this.checks = checks;
@@ -119,27 +120,36 @@ public final class EpochCheck {
         if (finalization == null || header.epoch() != verifier.epoch().number()) {
             return;
         }
-        checks.run(executor, DecodedSize.of(finalization), () -> isNews(header), () -> verifier.ordering().finalized(header, finalization), verdict -> {
-            if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
-                peerHealth.ban(executor, fault);
-            } else {
-                headerMillis = Math.max(headerMillis, header.timeMillis());
-                releaseShown();
-            }
-        });
+        checks.run(
+                executor,
+                DecodedSize.of(finalization),
+                () -> isNews(header),
+                () -> verifier.ordering().finalized(header, finalization),
+                verdict -> {
+                    if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
+                        peerHealth.ban(executor, fault);
+                    } else {
+                        headerMillis = Math.max(headerMillis, header.timeMillis());
+                        releaseShown();
+                    }
+                });
     }
 
     private boolean isNews(BlockHeader header) {
         long knownMillis = newestHeaderMillis();
-        return header.timeMillis() > knownMillis && (knownMillis <= wantedAfterMillis || !isYoungerThan(VALID_MILLIS / 2));
+        return header.timeMillis() > knownMillis
+                && (knownMillis <= wantedAfterMillis || !isYoungerThan(VALID_MILLIS / 2));
     }
 
     private long newestHeaderMillis() {
-        return verifier.epoch().number() == Epoch.FIRST_EPOCH ? headerMillis : Math.max(headerMillis, ledger.sealedMillis());
+        return verifier.epoch().number() == Epoch.FIRST_EPOCH
+                ? headerMillis
+                : Math.max(headerMillis, ledger.sealedMillis());
     }
 
     private boolean isYoungerThan(long ageMillis) {
-        return newestHeaderMillis() >= host.clock().wallMillis() - ageMillis || confirmedMillis >= host.clock().steadyMillis() - ageMillis;
+        return newestHeaderMillis() >= host.clock().wallMillis() - ageMillis
+                || confirmedMillis >= host.clock().steadyMillis() - ageMillis;
     }
 
     private void keepAsking() {

@@ -77,7 +77,7 @@ public final class PresentHeight {
         this.peerHealth = peerHealth;
         this.floor = floor;
         executors = verifier.epoch().execution();
-round = RequestNumbers.firstIn(verifier.epoch());
+        round = RequestNumbers.firstIn(verifier.epoch());
         owed = new long[executors.size()];
     }
 

@@ -1,8 +1,8 @@
 package granary.client.read;
 
-import granary.protocol.genesis.Epoch;
 import granary.client.peer.Backoff;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.RefusalsRequest;
@@ -48,7 +48,7 @@ public final class RefusalReader {
 
     public RefusalReader(Epoch epoch, Host host) {
         executors = epoch.execution();
-requests = RequestNumbers.firstIn(epoch);
+        requests = RequestNumbers.firstIn(epoch);
         this.host = host;
         owed = new long[executors.size()];
     }

@@ -1,6 +1,7 @@
 package granary.client.read;
 
 import granary.protocol.genesis.Epoch;
+
 /** Keeps the requests of successive epochs apart, since an executor may still answer one that it got before the boundary. */
 final class RequestNumbers {
     private RequestNumbers() {}

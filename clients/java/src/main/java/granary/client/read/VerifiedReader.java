@@ -156,7 +156,7 @@ public final class VerifiedReader {
         this.ledger = ledger;
         this.floor = floor;
         this.executors = executors;
-nextRequest = RequestNumbers.firstIn(verifier.epoch());
+        nextRequest = RequestNumbers.firstIn(verifier.epoch());
         owed = new OwedReplies(verifier.epoch().execution(), host.clock());
     }
 

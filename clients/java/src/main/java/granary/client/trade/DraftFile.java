@@ -1,7 +1,6 @@
 package granary.client.trade;
 
 import granary.client.file.HandoverFile;
-import granary.protocol.genesis.Epoch;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
@@ -10,6 +9,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signable;
 import granary.protocol.register.RecordProof;
@@ -51,8 +51,11 @@ final class DraftFile {
 
         ArrayNode records = proofs.putArray("records");
         draft.proofBundle().recordProofs().forEach(proof -> records.add(base64(proof)));
-long epoch = draft.proofBundle().recordProofs().stream().mapToLong(proof -> proof.seal().epoch()).max().orElse(Epoch.FIRST_EPOCH);
-HandoverFile.putInto(proofs, epoch, draft.proofBundle().epoch());
+        long epoch = draft.proofBundle().recordProofs().stream()
+                .mapToLong(proof -> proof.seal().epoch())
+                .max()
+                .orElse(Epoch.FIRST_EPOCH);
+        HandoverFile.putInto(proofs, epoch, draft.proofBundle().epoch());
         return json;
     }
 
@@ -76,7 +79,7 @@ HandoverFile.putInto(proofs, epoch, draft.proofBundle().epoch());
         MalformedException.require(body.claim() == null, "it has a claim on payment keys, which no draft may have");
         Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body, genesis);
         var proofs = new StrictJsonObject(in.get("proofs"));
-Verifier own = proofs.has("handovers") ? HandoverFile.follow(proofs.get("handovers"), verifier) : verifier;
+        Verifier own = proofs.has("handovers") ? HandoverFile.follow(proofs.get("handovers"), verifier) : verifier;
         var proofBundle =
                 ProofBundle.of(own.epoch(), proofs(proofs.list("records"), RecordProof::read, own.register()::record));
         proofs.requireAllRead();

@@ -1,8 +1,8 @@
 package granary.client.trade;
 
-import granary.protocol.genesis.Epoch;
 import granary.client.GranaryClient;
 import granary.client.trade.TradeException.Reason;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
@@ -55,15 +55,17 @@ public final class ProofBundle {
     /** Each look-up asks anew how long it may take, so that one deadline can bound them all. */
     public static ProofBundle from(Genesis genesis, GranaryClient client, Supplier<Duration> timeLeft) {
         if (!genesis.network().equals(client.epoch().network())) {
-throw new IllegalArgumentException("the client is of another network");
-}
-return new ProofBundle(client::epoch, key -> await(client.record(key, timeLeft.get())).proof());
+            throw new IllegalArgumentException("the client is of another network");
+        }
+        return new ProofBundle(
+                client::epoch, key -> await(client.record(key, timeLeft.get())).proof());
     }
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
     static ProofBundle of(Epoch known, List<RecordProof> records) {
         return new ProofBundle(
-                known, key -> records.stream()
+                known,
+                key -> records.stream()
                         .filter(proof -> proof.key().equals(key))
                         .findFirst()
                         .orElseThrow(() -> Reason.BAD_DRAFT.because(
@@ -76,10 +78,10 @@ return new ProofBundle(client::epoch, key -> await(client.record(key, timeLeft.g
         return epoch().genesis();
     }
 
-/** The newest epoch that the proofs may be of. */
-public Epoch epoch() {
-return known.get();
-}
+    /** The newest epoch that the proofs may be of. */
+    public Epoch epoch() {
+        return known.get();
+    }
 
     public RecordProof proofOf(long account) {
         return proofOf(new RecordKey.OfAccount(account));

@@ -127,7 +127,8 @@ public final class CharterVerifier {
         if (Epoch.numberOfView(header.parentView()) != epoch.number() || finalization.view() <= header.parentView()) {
             return Fault.BROKEN_CHAIN;
         }
-        if (header.height() <= epoch.start().height() || header.timeMillis() <= epoch.start().timeMillis()) {
+        if (header.height() <= epoch.start().height()
+                || header.timeMillis() <= epoch.start().timeMillis()) {
             return Fault.WRONG_EPOCH;
         }
         return new OrderingVerifier(epoch, scheme).faultInFinality(header, finalization);

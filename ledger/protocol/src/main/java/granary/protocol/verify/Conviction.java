@@ -1,12 +1,11 @@
 package granary.protocol.verify;
 
-import granary.protocol.genesis.Principal;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Principal;
 import java.util.Optional;
 
 /**
@@ -36,7 +35,9 @@ public record Conviction(Evidence evidence, Epoch epoch, boolean historic) {
     /** Returns the accused, if the convicted key is still its own in that epoch. */
     public Optional<Principal> offenderIn(Epoch present) {
         return Optional.ofNullable(evidence.accused())
-                .filter(accused -> !historic && (!(accused instanceof NodeId node) || present.has(node)) && present.keyOf(accused).equals(epoch.keyOf(accused)));
+                .filter(accused -> !historic
+                        && (!(accused instanceof NodeId node) || present.has(node))
+                        && present.keyOf(accused).equals(epoch.keyOf(accused)));
     }
 
     private static long stillSeated(CommitteeSignatures witnesses, Epoch signedIn, Epoch present) {

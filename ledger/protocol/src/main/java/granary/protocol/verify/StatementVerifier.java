@@ -47,9 +47,9 @@ public final class StatementVerifier {
             return new Rejected<>(Fault.BAD_PROOF);
         }
         Fault fault = faultInChain(whole, chain);
-if (fault == null && !dated(chain, statement.accountProof().seal()).holds()) {
-fault = Fault.FALSE_ENTRIES;
-}
+        if (fault == null && !dated(chain, statement.accountProof().seal()).holds()) {
+            fault = Fault.FALSE_ENTRIES;
+        }
         boolean reachesEnd =
                 chain.later().isPresent() || statement.accountProof().seal().timeMillis() >= statement.toMillis() - 1;
         if (fault == null && (!reachesEnd || whole.after(chain).isPresent())) {
@@ -60,13 +60,21 @@ fault = Fault.FALSE_ENTRIES;
 
     /** Checks that no entry is dated after the seal from which the chain hangs: the later entry's, or else the account's. */
     public Verdict<EntryChainPage> dated(EntryChainPage chain, Seal ofAccount) {
-        long sealedMillis = chain.later().map(EntryProof::seal).orElse(ofAccount).timeMillis();
-        return Verified.unless(chain.entries().stream().anyMatch(entry -> execution.isAnachronism(entry.timeMillis(), sealedMillis)) ? Fault.FALSE_ENTRIES : null, chain);
+        long sealedMillis =
+                chain.later().map(EntryProof::seal).orElse(ofAccount).timeMillis();
+        return Verified.unless(
+                chain.entries().stream().anyMatch(entry -> execution.isAnachronism(entry.timeMillis(), sealedMillis))
+                        ? Fault.FALSE_ENTRIES
+                        : null,
+                chain);
     }
 
     /** Verifies one page of a statement that is being fetched. The query's head must itself be proven. */
     public Verdict<EntryChainPage> page(EntryChainQuery query, EntryChainPage page) {
-        Fault fault = page.later().filter(later -> execution.isHistoric(later.seal())).isPresent() ? Fault.WRONG_EPOCH : faultInChain(query, page);
+        Fault fault =
+                page.later().filter(later -> execution.isHistoric(later.seal())).isPresent()
+                        ? Fault.WRONG_EPOCH
+                        : faultInChain(query, page);
         if (fault == null
                 && page.entries().size() < EntryChainPage.FULL
                 && query.after(page).isPresent()) {

@@ -1,6 +1,5 @@
 package granary.cli.prove;
 
-import granary.client.file.HandoverFile;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.BaseCommand;
@@ -8,6 +7,7 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.NodeQueries;
 import granary.client.file.EvidenceFile;
+import granary.client.file.HandoverFile;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.evidence.Evidence;
@@ -80,13 +80,10 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
 
         @Override
         public Integer call() {
-            return check.run(
-                    common,
-                    EvidenceFile::check,
-                    (file, known) -> {
-Epoch epoch = HandoverFile.carriedBy(check.text(), known).epoch();
-return new OfflineCheck.Proven(fields(file, epoch), sentence(file, epoch));
-});
+            return check.run(common, EvidenceFile::check, (file, known) -> {
+                Epoch epoch = HandoverFile.carriedBy(check.text(), known).epoch();
+                return new OfflineCheck.Proven(fields(file, epoch), sentence(file, epoch));
+            });
         }
     }
 
@@ -153,17 +150,25 @@ return new OfflineCheck.Proven(fields(file, epoch), sentence(file, epoch));
         fields.put("owner", file.owner(epoch));
         fields.put("kind", file.kind());
         fields.put("charge", file.charge());
-fields.put("epoch", file.epoch());
-file.key(epoch).ifPresent(key -> fields.put("key", key.toString()));
-fields.put("historic", file.isHistoric(epoch));
+        fields.put("epoch", file.epoch());
+        file.key(epoch).ifPresent(key -> fields.put("key", key.toString()));
+        fields.put("historic", file.isHistoric(epoch));
         return fields;
     }
 
     private static String sentence(EvidenceFile file, Epoch epoch) {
         String sentence = "%s, run by %s, %s.".formatted(file.evidence().offender(), file.owner(epoch), file.charge());
-if (file.isHistoric(epoch)) {
-return sentence + " Retired keys could have made this up, so it convicts nobody.";
-}
-return epoch.number() == Epoch.FIRST_EPOCH ? sentence : sentence + " That was in epoch %d%s.".formatted(file.epoch(), file.key(epoch).map(key -> ", with the key " + key).orElse(""));
+        if (file.isHistoric(epoch)) {
+            return sentence + " Retired keys could have made this up, so it convicts nobody.";
+        }
+        return epoch.number() == Epoch.FIRST_EPOCH
+                ? sentence
+                : sentence
+                        + " That was in epoch %d%s."
+                                .formatted(
+                                        file.epoch(),
+                                        file.key(epoch)
+                                                .map(key -> ", with the key " + key)
+                                                .orElse(""));
     }
 }

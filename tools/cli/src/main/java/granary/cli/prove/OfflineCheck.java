@@ -1,15 +1,14 @@
 package granary.cli.prove;
 
-import granary.client.file.ProofFile;
-import granary.client.file.HandoverFile;
 import granary.cli.terminal.AtomicFile;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.file.FileVerdict;
+import granary.client.file.HandoverFile;
+import granary.client.file.ProofFile;
 import granary.client.trade.SafeText;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
@@ -29,7 +28,8 @@ final class OfflineCheck {
     /** A statement takes about a kilobyte for each entry. */
     private static final long MAX_BYTES = 512 << 20;
 
-    private static final String HISTORIC = "\nIts epoch has ended, and whoever has kept that epoch's keys could forge such a file. If you doubt it, ask the ledger for the same proof again.";
+    private static final String HISTORIC =
+            "\nIts epoch has ended, and whoever has kept that epoch's keys could forge such a file. If you doubt it, ask the ledger for the same proof again.";
 
     @Parameters(paramLabel = "FILE", description = "The file to check.")
     Path file;
@@ -37,8 +37,13 @@ final class OfflineCheck {
     @Option(names = "--genesis", required = true, paramLabel = "FILE", description = "The network's genesis file.")
     Path genesisFile;
 
-    @Option(names = "--handovers", paramLabel = "FILE", description = "The newest handovers, from a gateway's /v1/handovers. They show whether the file's signers have retired.")
-    @Nullable Path handoversFile;
+    @Option(
+            names = "--handovers",
+            paramLabel = "FILE",
+            description =
+                    "The newest handovers, from a gateway's /v1/handovers. They show whether the file's signers have retired.")
+    @Nullable
+    Path handoversFile;
 
     private @Nullable String text;
 
@@ -61,11 +66,15 @@ final class OfflineCheck {
         return switch (finding(check, known)) {
             case FileVerdict.Genuine<T>(T genuine) -> {
                 Proven proven = describe.apply(genuine, known);
-boolean historic = genuine.isHistoric(known.epoch());
+                boolean historic = genuine.isHistoric(known.epoch());
                 shown.put("valid", true);
                 shown.put("historic", historic);
-shown.putAll(proven.fields());
-                common.print(shown, historic ? "Genuine, but historic. " + proven.forPeople() + HISTORIC : "Genuine. " + proven.forPeople());
+                shown.putAll(proven.fields());
+                common.print(
+                        shown,
+                        historic
+                                ? "Genuine, but historic. " + proven.forPeople() + HISTORIC
+                                : "Genuine. " + proven.forPeople());
                 yield ExitCode.DONE;
             }
             case FileVerdict.NotGenuine<T>(String quoting) -> {
@@ -83,9 +92,12 @@ shown.putAll(proven.fields());
     private Verifier verifier() {
         var verifier = new Verifier(GenesisFile.read(genesisFile), Ed25519.SCHEME);
         try {
-            return handoversFile == null ? verifier : HandoverFile.read(AtomicFile.read(handoversFile, MAX_BYTES), verifier);
+            return handoversFile == null
+                    ? verifier
+                    : HandoverFile.read(AtomicFile.read(handoversFile, MAX_BYTES), verifier);
         } catch (MalformedException e) {
-            throw new SetupException("cannot use " + handoversFile + ": " + SafeText.of(String.valueOf(e.getMessage())), e);
+            throw new SetupException(
+                    "cannot use " + handoversFile + ": " + SafeText.of(String.valueOf(e.getMessage())), e);
         }
     }
 

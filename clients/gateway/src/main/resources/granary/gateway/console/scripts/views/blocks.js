@@ -110,7 +110,12 @@ function header(block) {
   return facts([
     ['Hash', h('code', block.hash)],
     ['Parent', block.height > 1 ? blockLink(block.height - 1, h('code', block.parent)) : h('code', block.parent)],
-    ['Proposed by', block.leader ? `${block.leader}, in view ${number(block.view)}` : 'The members. It holds their charter, and opens a new epoch'],
+    [
+      'Proposed by',
+      block.leader
+        ? `${block.leader}, in view ${number(block.view)}`
+        : 'The members. It holds their charter, and opens a new epoch',
+    ],
     block.transactions !== null && ['Transactions', number(block.transactions)],
   ]);
 }

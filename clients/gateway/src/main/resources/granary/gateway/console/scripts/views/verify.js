@@ -111,7 +111,8 @@ function compare(genesis, text) {
   }
 }
 
-const HISTORIC = 'The keys that signed this file have since retired. If you doubt it, ask the ledger for the same proof again.';
+const HISTORIC =
+  'The keys that signed this file have since retired. If you doubt it, ask the ledger for the same proof again.';
 
 function show(file, finding, describe) {
   if (!finding.genuine) return refusal(file, finding);
@@ -120,7 +121,12 @@ function show(file, finding, describe) {
     tone,
     finding.historic ? `${title} (historic)` : title,
     file,
-    [finding.historic && h('p', HISTORIC), proven && [h('h3.label', 'What it proves'), proven], h('h3.label', 'Checks'), checks(finding)],
+    [
+      finding.historic && h('p', HISTORIC),
+      proven && [h('h3.label', 'What it proves'), proven],
+      h('h3.label', 'Checks'),
+      checks(finding),
+    ],
     after,
   );
 }
