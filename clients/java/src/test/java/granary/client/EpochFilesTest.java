@@ -1,38 +1,41 @@
 package granary.client;
 
-import java.util.stream.Collectors;
-import granary.client.file.StatementFile;
-import granary.protocol.statement.AccountStatement;
-import granary.protocol.state.Receipt;
-import java.util.stream.Stream;
-import granary.protocol.genesis.GenesisFile;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import granary.client.file.FileKind;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import granary.protocol.crypto.Ed25519;
-import granary.client.file.HandoverFile;
-import granary.protocol.genesis.Epoch;
-import java.util.List;
-import granary.protocol.transaction.Transaction;
-import granary.protocol.chain.Handover;
-import granary.protocol.state.OutcomeProof;
-import java.util.Base64;
-import granary.protocol.codec.LayoutReader;
-import granary.protocol.codec.Bytes;
-import granary.protocol.verify.Verifier;
-import java.nio.file.Path;
 import granary.client.file.FileVerdict;
-import java.nio.charset.StandardCharsets;
-import java.util.HexFormat;
-import java.io.IOException;
+import granary.client.file.HandoverFile;
+import granary.client.file.PaymentFile;
 import granary.client.file.ProofFile;
 import granary.client.file.ReceiptFile;
-import granary.client.file.PaymentFile;
-import static org.assertj.core.api.Assertions.assertThat;
+import granary.client.file.StatementFile;
+import granary.protocol.chain.Handover;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.state.OutcomeProof;
+import granary.protocol.state.Receipt;
+import granary.protocol.statement.AccountStatement;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.verify.Verifier;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** Holds the proof files to the published verdicts on epochs, and publishes the true ones for {@code epochs.test.ts}. */
 class EpochFilesTest {
     private static final Path VECTORS = Path.of("../..", "docs", "vectors");
-    private static final Verifier FOUNDING = new Verifier(GenesisFile.read(VECTORS.resolve("genesis.json")), Ed25519.SCHEME);
+    private static final Verifier FOUNDING =
+            new Verifier(GenesisFile.read(VECTORS.resolve("genesis.json")), Ed25519.SCHEME);
 
     private record Row(String query, String name, String verdict, String known, String subject, String proof) {
         LayoutReader in() {
@@ -43,22 +46,30 @@ class EpochFilesTest {
     private final List<Row> rows;
 
     EpochFilesTest() throws IOException {
-        rows = Files.readAllLines(VECTORS.resolve("epochs.csv")).stream().skip(1).map(line -> line.split(",", -1))
-                .map(cells -> new Row(cells[0], cells[1], cells[2], cells[3], cells[4], cells[5])).toList();
+        rows = Files.readAllLines(VECTORS.resolve("epochs.csv")).stream()
+                .skip(1)
+                .map(line -> line.split(",", -1))
+                .map(cells -> new Row(cells[0], cells[1], cells[2], cells[3], cells[4], cells[5]))
+                .toList();
     }
 
     @Test
     void everyFileHasItsRowsVerdict() {
         assertThat(rows).isNotEmpty().allSatisfy(row -> {
             Verifier reader = knowing(row.known());
-            textsOf(row, reader.epoch()).forEach(text -> assertThat(verdictOn(text, reader)).as("%s %s", row.query(), row.name()).isEqualTo(row.verdict()));
+            textsOf(row, reader.epoch())
+                    .forEach(text -> assertThat(verdictOn(text, reader))
+                            .as("%s %s", row.query(), row.name())
+                            .isEqualTo(row.verdict()));
         });
     }
 
     @Test
     void aFileCarriesTheHandoversThatItNeedsAndNoMore() throws IOException {
         List<String> texts = trueTexts(knowing("first second").epoch());
-        String csv = texts.stream().map(text -> Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.UTF_8))).collect(Collectors.joining("\n", "file\n", "\n"));
+        String csv = texts.stream()
+                .map(text -> Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.UTF_8)))
+                .collect(Collectors.joining("\n", "file\n", "\n"));
         if (Boolean.getBoolean("granary.rewriteVectors")) {
             Files.writeString(VECTORS.resolve("epoch-files.csv"), csv);
         }
@@ -69,13 +80,15 @@ class EpochFilesTest {
             assertThat(verdictOn(text, FOUNDING)).isEqualTo("proven");
             assertThat(verdictOn(text, knowing("other-signers"))).isEqualTo("proven");
             assertThat(verdictOn(text, knowing("rival"))).isEqualTo("unproven");
-            assertThat(verdictOn(text.replace(hexOf("first"), hexOf("too-few-orderers")), FOUNDING)).isEqualTo("unproven");
+            assertThat(verdictOn(text.replace(hexOf("first"), hexOf("too-few-orderers")), FOUNDING))
+                    .isEqualTo("unproven");
         });
     }
 
     @Test
     void aFileWrittenWithGenesisAloneNeedsAReaderWhoHasTheHandovers() {
-        Verifier reader = HandoverFile.read(HandoverFile.toJson(knowing("first second").epoch(), 0).toString(), FOUNDING);
+        Verifier reader = HandoverFile.read(
+                HandoverFile.toJson(knowing("first second").epoch(), 0).toString(), FOUNDING);
 
         assertThat(trueTexts(FOUNDING.epoch())).hasSize(4).allSatisfy(text -> {
             assertThat(verdictOn(text, FOUNDING)).isEqualTo("unproven");
@@ -84,12 +97,19 @@ class EpochFilesTest {
     }
 
     private List<String> trueTexts(Epoch writer) {
-        return rows.stream().filter(row -> row.name().equals("epoch-1-present")).flatMap(row -> textsOf(row, writer).stream()).toList();
+        return rows.stream()
+                .filter(row -> row.name().equals("epoch-1-present"))
+                .flatMap(row -> textsOf(row, writer).stream())
+                .toList();
     }
 
     private static List<String> textsOf(Row row, Epoch writer) {
         return switch (row.query()) {
-            case "outcome" -> List.of(new ReceiptFile(Transaction.parse(Bytes.wrap(HexFormat.of().parseHex(row.subject()))), OutcomeProof.own(Receipt.read(row.in()))).toJson(writer));
+            case "outcome" ->
+                List.of(new ReceiptFile(
+                                Transaction.parse(Bytes.wrap(HexFormat.of().parseHex(row.subject()))),
+                                OutcomeProof.own(Receipt.read(row.in())))
+                        .toJson(writer));
             case "payment" -> List.of(PaymentFile.read(row.in()).toJson(writer));
             case "statement" -> {
                 var file = new StatementFile(AccountStatement.read(row.in()));
@@ -112,11 +132,20 @@ class EpochFilesTest {
     }
 
     private Verifier knowing(String names) {
-        return FOUNDING.after(Stream.of(names.split(" ", -1)).filter(name -> !name.isEmpty())
-                .map(name -> LayoutReader.decode(HexFormat.of().parseHex(hexOf(name)), Handover::read)).toList()).orThrow().value();
+        return FOUNDING.after(Stream.of(names.split(" ", -1))
+                        .filter(name -> !name.isEmpty())
+                        .map(name -> LayoutReader.decode(HexFormat.of().parseHex(hexOf(name)), Handover::read))
+                        .toList())
+                .orThrow()
+                .value();
     }
 
     private String hexOf(String handover) {
-        return rows.stream().filter(row -> row.name().equals(handover)).findFirst().orElseThrow().proof().substring(2);
+        return rows.stream()
+                .filter(row -> row.name().equals(handover))
+                .findFirst()
+                .orElseThrow()
+                .proof()
+                .substring(2);
     }
 }

@@ -24,6 +24,11 @@ public final class TransactionArchive {
     private final BatchSource batches;
     private @Nullable BlockSource blocks;
 
+    /** Creates an archive of the epochs that the verifier knows. */
+    public TransactionArchive(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
+        this(runtime, () -> verifier, clientKey);
+    }
+
     public TransactionArchive(ClientRuntime runtime, Supplier<Verifier> newest, Signer clientKey) {
         this.runtime = runtime;
         this.newest = newest;

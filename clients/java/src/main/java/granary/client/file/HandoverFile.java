@@ -8,6 +8,9 @@ import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.verify.Verifier;
 import java.util.HexFormat;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Writes and verifies a list of handovers as JSON, alone or inside a proof. It takes a reader from genesis to a later epoch. */
 public final class HandoverFile {

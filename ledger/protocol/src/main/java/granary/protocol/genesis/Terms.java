@@ -26,7 +26,7 @@ public record Terms(
         Committee storage,
         Committee execution,
         Capacity capacity,
-        List<Observer> observers,
+        List<CharteredObserver> observers,
         Bytes extension)
         implements Encodable {
     public static final int MAX_MEMBERS = CommitteeSignatures.MAX_SIGNERS;
@@ -61,7 +61,7 @@ public record Terms(
                 storage,
                 execution,
                 Capacity.read(parameters, count),
-                parameters.each(parameters.u8(), Observer::read),
+                parameters.each(parameters.u8(), CharteredObserver::read),
                 Bytes.wrap(parameters.raw(parameters.remaining())));
     }
 
@@ -142,7 +142,7 @@ public record Terms(
         return new Terms(version, others, ordering, storage, execution, shares, observers, extension);
     }
 
-    public Terms withObservers(List<Observer> others) {
+    public Terms withObservers(List<CharteredObserver> others) {
         return new Terms(version, members, ordering, storage, execution, capacity, others, extension);
     }
 

@@ -1,43 +1,50 @@
 package granary.protocol.verify;
 
-import java.util.stream.Collectors;
-import granary.protocol.genesis.Capacity;
-import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.NodeId;
-import granary.testbed.sim.Observer;
-import org.junit.jupiter.api.Test;
-import granary.protocol.crypto.Ed25519;
-import granary.protocol.charter.Ready;
-import granary.protocol.charter.AmendmentRefusal;
-import java.util.stream.IntStream;
-import granary.protocol.genesis.Committee;
-import granary.protocol.chain.Block;
-import java.util.List;
-import granary.protocol.genesis.Timing;
-import granary.protocol.charter.Charter;
-import granary.protocol.genesis.Seat;
-import granary.protocol.genesis.Terms;
-import granary.protocol.codec.LayoutReader;
-import granary.protocol.charter.Amendment;
-import granary.protocol.genesis.Member;
-import granary.protocol.charter.ReadySignatures;
-import granary.protocol.genesis.Layer;
-import static org.assertj.core.api.Assertions.assertThat;
 import static granary.protocol.EpochSamples.agreed;
 import static granary.protocol.EpochSamples.enact;
 import static granary.protocol.EpochSamples.key;
 import static granary.protocol.EpochSamples.signedByFirst;
 import static granary.protocol.Samples.NOW_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.EpochSamples;
 import granary.protocol.Samples;
+import granary.protocol.chain.Block;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.Charter;
+import granary.protocol.charter.Ready;
+import granary.protocol.charter.ReadySignatures;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.CharteredObserver;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Terms;
+import granary.protocol.genesis.Timing;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** What signers and voters accept, among six members who have one seat each in ordering and storage. */
 class AmendmentsTest {
-    private static final Genesis GENESIS = new Genesis("six", NOW_MILLIS, Timing.STANDARD, Capacity.sharedEqually(1000, 6, 2, 6),
-            IntStream.range(0, 6).mapToObj(index -> new Member("Bank " + index, key("member:" + index))).toList(),
-            List.of(committee(Layer.ORDERING, 6), committee(Layer.STORAGE, 6), committee(Layer.EXECUTION, 4)), Samples.ACCOUNTS.pin());
+    private static final Genesis GENESIS = new Genesis(
+            "six",
+            NOW_MILLIS,
+            Timing.STANDARD,
+            Capacity.sharedEqually(1000, 6, 2, 6),
+            IntStream.range(0, 6)
+                    .mapToObj(index -> new Member("Bank " + index, key("member:" + index)))
+                    .toList(),
+            List.of(committee(Layer.ORDERING, 6), committee(Layer.STORAGE, 6), committee(Layer.EXECUTION, 4)),
+            Samples.ACCOUNTS.pin());
     private static final Verifier VERIFIER = new Verifier(GENESIS, Ed25519.SCHEME);
     private static final Terms TERMS = GENESIS.terms();
     private static final NodeId SEAT = NodeId.execution(3);
@@ -45,9 +52,15 @@ class AmendmentsTest {
 
     @Test
     void nodesCapacityAndGovernanceKeysCanChange() {
-        assertThat(List.of(TERMS, REPLACED, EpochSamples.allReplaced(GENESIS), TERMS.withSeat(SEAT, Seat.VACANT),
-                TERMS.withCommittee(committee(Layer.ORDERING, 4)), TERMS.withCommittee(committee(Layer.EXECUTION, 6)),
-                TERMS.withCapacity(Capacity.standard(6, 6)), TERMS.withMember(1, TERMS.members().get(1).withGovernanceKey(key("offline")))))
+        assertThat(List.of(
+                        TERMS,
+                        REPLACED,
+                        EpochSamples.allReplaced(GENESIS),
+                        TERMS.withSeat(SEAT, Seat.VACANT),
+                        TERMS.withCommittee(committee(Layer.ORDERING, 4)),
+                        TERMS.withCommittee(committee(Layer.EXECUTION, 6)),
+                        TERMS.withCapacity(Capacity.standard(6, 6)),
+                        TERMS.withMember(1, TERMS.members().get(1).withGovernanceKey(key("offline")))))
                 .allSatisfy(terms -> {
                     assertThat(refusal(terms)).isEmpty();
                     assertThat(LayoutReader.decode(terms.encode(), Terms::read)).isEqualTo(terms);
@@ -57,8 +70,10 @@ class AmendmentsTest {
 
     @Test
     void aKeyStaysWhereItWasOrIsNewForEver() {
-        assertThat(refusal(TERMS.withSeat(SEAT, new Seat(3, key("member:3"))))).startsWith("bad-key: the key of execution:3 has been used");
-        assertThat(refusal(REPLACED.withSeat(NodeId.ordering(3), new Seat(3, key("new"))))).isEqualTo("bad-key: the key of execution:3 is used twice");
+        assertThat(refusal(TERMS.withSeat(SEAT, new Seat(3, key("member:3")))))
+                .startsWith("bad-key: the key of execution:3 has been used");
+        assertThat(refusal(REPLACED.withSeat(NodeId.ordering(3), new Seat(3, key("new")))))
+                .isEqualTo("bad-key: the key of execution:3 is used twice");
         assertThat(refusal(TERMS.withSeat(SEAT, new Seat(3, PublicKey.NONE)))).endsWith("is not a key that can sign");
         Verifier later = enact(enact(VERIFIER, REPLACED), REPLACED);
         assertThat(refusal(later, agreed(later, TERMS))).startsWith("bad-key");
@@ -67,18 +82,24 @@ class AmendmentsTest {
     @Test
     void noLayerIsLeftToOneMemberOrWithoutItsQuorum() {
         assertThat(refusal(TERMS.withSeat(SEAT, Seat.VACANT).withSeat(NodeId.execution(0), Seat.VACANT)))
-                .isEqualTo("unsafe-layer: 2 of the 4 execution seats would be vacant, but that layer survives only 1 faulty");
-        assertThat(refusal(TERMS.withSeat(SEAT, new Seat(0, key("new"))))).startsWith("unsafe-layer: Bank 0 would own 2 of the 4 execution nodes");
-        assertThat(refusal(TERMS.withCommittee(committee(Layer.STORAGE, 5)))).startsWith("unsafe-layer: storage must keep its 6 seats");
+                .isEqualTo(
+                        "unsafe-layer: 2 of the 4 execution seats would be vacant, but that layer survives only 1 faulty");
+        assertThat(refusal(TERMS.withSeat(SEAT, new Seat(0, key("new")))))
+                .startsWith("unsafe-layer: Bank 0 would own 2 of the 4 execution nodes");
+        assertThat(refusal(TERMS.withCommittee(committee(Layer.STORAGE, 5))))
+                .startsWith("unsafe-layer: storage must keep its 6 seats");
         assertThat(refusal(Samples.VERIFIER, agreed(Samples.VERIFIER, EpochSamples.allReplaced(Samples.GENESIS))))
-                .as("one member owned every seat before").isEmpty();
+                .as("one member owned every seat before")
+                .isEmpty();
     }
 
     @Test
     void otherMistakesAreNamed() {
         Member last = TERMS.members().getLast();
-        assertThat(refusal(TERMS.withMembers(TERMS.members().subList(0, 5), Capacity.standard(5, 6)))).startsWith("bad-members: a member is dropped");
-        assertThat(refusal(TERMS.withMember(5, last.withGovernanceKey(PublicKey.NONE)))).isEqualTo("bad-members: ordering:5 belongs to no member");
+        assertThat(refusal(TERMS.withMembers(TERMS.members().subList(0, 5), Capacity.standard(5, 6))))
+                .startsWith("bad-members: a member is dropped");
+        assertThat(refusal(TERMS.withMember(5, last.withGovernanceKey(PublicKey.NONE))))
+                .isEqualTo("bad-members: ordering:5 belongs to no member");
         assertThat(refusal(TERMS.withVersion(4))).startsWith("bad-version");
         assertThat(refusal(REPLACED.withVersion(3))).startsWith("bad-version");
         assertThat(refusal(TERMS.withSeat(NodeId.storage(0), Seat.VACANT))).startsWith("bad-parameters");
@@ -86,7 +107,10 @@ class AmendmentsTest {
 
     @Test
     void whatThisReleaseCannotDoIsRefused() {
-        assertThat(List.of(TERMS.withVersion(3), TERMS.withObservers(List.of(new Observer("Auditor", key("new")))), TERMS.withMember(5, new Member("Bank 5", key("new")))))
+        assertThat(List.of(
+                        TERMS.withVersion(3),
+                        TERMS.withObservers(List.of(new CharteredObserver("Auditor", key("new")))),
+                        TERMS.withMember(5, new Member("Bank 5", key("new")))))
                 .allSatisfy(terms -> assertThat(refusal(terms)).startsWith("unsupported: this release cannot"));
     }
 
@@ -96,14 +120,19 @@ class AmendmentsTest {
         Amendment four = signedByFirst(4, GENESIS, charter);
         Amendment last = Amendment.unsigned(charter).signedBy(GENESIS, 5, Samples.key("member:5"));
 
-        assertThat(refusal(VERIFIER, four)).isEqualTo("too-few-signatures: it has 4 of the 5 members' signatures that it needs");
+        assertThat(refusal(VERIFIER, four))
+                .isEqualTo("too-few-signatures: it has 4 of the 5 members' signatures that it needs");
         assertThat(refusal(VERIFIER, four.and(last))).isEmpty();
         assertThat(four.and(last).awaited(GENESIS)).containsExactly(4);
-        assertThat(refusal(VERIFIER, four.signedBy(GENESIS, 4, Samples.key("member:5")))).isEqualTo("forged: the governance key of Bank 4 did not sign this charter");
-        assertThat(refusal(VERIFIER, four.signedBy(GENESIS, 6, Samples.key("new")))).startsWith("forged");
+        assertThat(refusal(VERIFIER, four.signedBy(GENESIS, 4, Samples.key("member:5"))))
+                .isEqualTo("forged: the governance key of Bank 4 did not sign this charter");
+        assertThat(refusal(VERIFIER, four.signedBy(GENESIS, 6, Samples.key("new"))))
+                .startsWith("forged");
         assertThat(refusal(Samples.VERIFIER, four)).startsWith("other-network");
         assertThat(refusal(enact(VERIFIER, TERMS), four.and(last))).startsWith("stale");
-        assertThat(VERIFIER.charters().refusal(four.and(last), charter.deadlineMillis() + 1)).get().hasToString("stale: its deadline has passed");
+        assertThat(VERIFIER.charters().refusal(four.and(last), charter.deadlineMillis() + 1))
+                .get()
+                .hasToString("stale: its deadline has passed");
     }
 
     @Test
@@ -112,9 +141,15 @@ class AmendmentsTest {
         long millis = block.header().timeMillis();
         CharterVerifier charters = VERIFIER.charters();
 
-        assertThat(charters.proposal(block, readyExcept(block, millis + 59_999, NodeId.execution(0))).holds()).isTrue();
-        assertThat(List.of(readyExcept(block, millis, SEAT), readyExcept(block, millis, NodeId.ordering(0), NodeId.ordering(1)), readyExcept(block, millis - 1)))
-                .allSatisfy(ready -> assertThat(charters.proposal(block, ready)).isEqualTo(new Rejected<>(Fault.NOT_READY)));
+        assertThat(charters.proposal(block, readyExcept(block, millis + 59_999, NodeId.execution(0)))
+                        .holds())
+                .isTrue();
+        assertThat(List.of(
+                        readyExcept(block, millis, SEAT),
+                        readyExcept(block, millis, NodeId.ordering(0), NodeId.ordering(1)),
+                        readyExcept(block, millis - 1)))
+                .allSatisfy(ready ->
+                        assertThat(charters.proposal(block, ready)).isEqualTo(new Rejected<>(Fault.NOT_READY)));
         Block unsafe = EpochSamples.opening(GENESIS, agreed(VERIFIER, TERMS.withSeat(SEAT, new Seat(0, key("new")))));
         assertThat(charters.proposal(unsafe, readyExcept(unsafe, millis))).isEqualTo(new Rejected<>(Fault.BAD_CHARTER));
     }
@@ -122,8 +157,12 @@ class AmendmentsTest {
     private static ReadySignatures readyExcept(Block block, long millis, NodeId... silent) {
         Charter charter = block.amendment().orElseThrow().charter();
         byte[] ready = GENESIS.bytesToSign(Ready.at(charter.hash(), millis));
-        return ReadySignatures.of(charter.terms().seated().stream().filter(node -> !List.of(silent).contains(node))
-                .collect(Collectors.toMap(node -> node, node -> EpochSamples.signerOf(charter.terms().seat(node).key()).sign(ready))));
+        return ReadySignatures.of(charter.terms().seated().stream()
+                .filter(node -> !List.of(silent).contains(node))
+                .collect(Collectors.toMap(
+                        node -> node,
+                        node -> EpochSamples.signerOf(charter.terms().seat(node).key())
+                                .sign(ready))));
     }
 
     private static String refusal(Terms terms) {
@@ -131,10 +170,17 @@ class AmendmentsTest {
     }
 
     private static String refusal(Verifier verifier, Amendment amendment) {
-        return verifier.charters().refusal(amendment, NOW_MILLIS).map(AmendmentRefusal::toString).orElse("");
+        return verifier.charters()
+                .refusal(amendment, NOW_MILLIS)
+                .map(AmendmentRefusal::toString)
+                .orElse("");
     }
 
     private static Committee committee(Layer layer, int size) {
-        return new Committee(layer, IntStream.range(0, size).mapToObj(index -> new Seat(index, key(layer + ":" + index))).toList());
+        return new Committee(
+                layer,
+                IntStream.range(0, size)
+                        .mapToObj(index -> new Seat(index, key(layer + ":" + index)))
+                        .toList());
     }
 }

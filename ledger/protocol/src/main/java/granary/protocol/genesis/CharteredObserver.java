@@ -6,9 +6,9 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.PublicKey;
 
 /** Somebody whom a charter lets read and audit the ledger, and who can sign nothing. */
-public record Observer(String name, PublicKey key) implements Encodable {
-    public static Observer read(LayoutReader in) {
-        return new Observer(in.text(), PublicKey.read(in));
+public record CharteredObserver(String name, PublicKey key) implements Encodable {
+    public static CharteredObserver read(LayoutReader in) {
+        return new CharteredObserver(in.text(), PublicKey.read(in));
     }
 
     @Override

@@ -1,0 +1,200 @@
+import assert from 'node:assert/strict';
+import { describe, test } from 'node:test';
+import { decode, encode, list, u8 } from '../src/codec/layout.ts';
+import { Signatures } from '../src/crypto/quorum.ts';
+import { isVerdict } from '../src/errors.ts';
+import {
+  type FileVerdict,
+  fromBase64,
+  fromHex,
+  GatewayLiedError,
+  type Genesis,
+  GranaryClient,
+  NoAnswerError,
+  Transaction,
+  toBase64,
+  toHex,
+  verifyFeedPage,
+  verifyPaymentFile,
+  verifyReceiptFile,
+  verifyStatementFile,
+  writePaymentFile,
+  writeReceiptFile,
+  writeStatementFile,
+} from '../src/index.ts';
+import { Handover } from '../src/ledger/handover.ts';
+import { TransactionKey } from '../src/ledger/id.ts';
+import { FeedProof } from '../src/proof/feed.ts';
+import { checkExpiry, Receipt } from '../src/proof/receipt.ts';
+import { RecordProof } from '../src/proof/register.ts';
+import { GENESIS, rowsOf, sampleKey } from './vectors.ts';
+
+const ROWS = rowsOf('docs/vectors/epochs.csv').map(
+  ([query = '', name = '', verdict = '', known = '', subject = '', proof = '']) => ({
+    query,
+    name,
+    verdict,
+    known,
+    subject: fromHex(subject),
+    proof: fromHex(proof),
+  }),
+);
+type Row = (typeof ROWS)[number];
+
+function row(query: string, name: string): Row {
+  const found = ROWS.find((one) => one.query === query && one.name === name);
+  assert.ok(found, name);
+  return found;
+}
+
+function handoversIn({ proof }: Row): string[] {
+  return decode(list(u8, Handover), proof).map((handover) => toHex(encode(Handover, handover)));
+}
+
+function knowing(names: string): Genesis {
+  return GENESIS.withHandovers(names.split(' ').flatMap((name) => (name ? handoversIn(row('handovers', name)) : [])));
+}
+
+function words(verdict: FileVerdict<unknown>): string {
+  if (!verdict.genuine) return 'unproven';
+  return verdict.historic ? 'historic' : 'proven';
+}
+
+function receiptFile(genesis: Genesis, { subject, proof }: Row): string {
+  return writeReceiptFile(genesis, Transaction.parse(subject), decode(Receipt, proof));
+}
+
+function verdictOn(one: Row, genesis: Genesis): string {
+  switch (one.query) {
+    case 'handovers':
+      return String(genesis.withHandovers(handoversIn(one)).epoch.number);
+    case 'outcome':
+      return words(verifyReceiptFile(genesis, receiptFile(genesis, one)));
+    case 'expiry':
+      checkExpiry(genesis, Transaction.parse(one.subject).key, decode(Signatures, one.proof));
+      return 'proven';
+    case 'feed':
+      return verifyFeedPage(genesis, 0, 0, one.proof).historic ? 'historic' : 'proven';
+    case 'payment':
+      return words(verifyPaymentFile(genesis, writePaymentFile(genesis, one.proof)));
+    default:
+      return words(verifyStatementFile(genesis, writeStatementFile(genesis, one.proof, 'csv')));
+  }
+}
+
+for (const one of ROWS) {
+  test(`${one.query} ${one.name} is ${one.verdict}`, () => {
+    const genesis = knowing(one.known);
+    let verdict = 'unproven';
+    try {
+      verdict = verdictOn(one, genesis);
+    } catch (error) {
+      if (!isVerdict(error)) throw error;
+    }
+    assert.equal(verdict, one.verdict);
+  });
+}
+
+test('files of a later epoch are those that Java writes, and need only genesis', () => {
+  const [receipt = '', json = '', csv = '', payment = ''] = rowsOf('docs/vectors/epoch-files.csv').map(([file = '']) =>
+    new TextDecoder().decode(fromBase64(file)),
+  );
+  const writer = knowing('first second');
+  const statement = row('statement', 'epoch-1-present').proof;
+
+  assert.deepEqual(JSON.parse(receiptFile(writer, row('outcome', 'epoch-1-present'))), JSON.parse(receipt));
+  assert.deepEqual(JSON.parse(writeStatementFile(writer, statement, 'json')), JSON.parse(json));
+  assert.equal(writeStatementFile(writer, statement, 'csv'), csv);
+  assert.deepEqual(JSON.parse(writePaymentFile(writer, row('payment', 'epoch-1-present').proof)), JSON.parse(payment));
+  const verdicts = [
+    verifyReceiptFile(GENESIS, receipt),
+    verifyStatementFile(GENESIS, json),
+    verifyStatementFile(GENESIS, csv),
+    verifyPaymentFile(GENESIS, payment),
+  ];
+  assert.deepEqual(verdicts.map(words), ['proven', 'proven', 'proven', 'proven']);
+  assert.equal(GENESIS.epoch.number, 0);
+});
+
+describe('a client', () => {
+  const BRIEFLY = { timeoutMillis: 300 };
+  const { book } = decode(FeedProof, row('feed', 'epoch-1-present').proof);
+  const nowMillis = book.seal.attestation.timeMillis;
+  const keyIn = ({ subject }: Row) => Transaction.parse(subject).key;
+  const paid = row('outcome', 'epoch-1-present');
+
+  function clientOf(known: string, reply: object, served = 'first', now = nowMillis) {
+    const gateway: typeof fetch = async (url) => {
+      if (String(url).includes('/v1/handovers'))
+        return Response.json({ handovers: handoversIn(row('handovers', served)) });
+      return Response.json(
+        String(url).includes('/v1/members/0?') ? { proof: toBase64(encode(RecordProof, book)) } : reply,
+      );
+    };
+    return new GranaryClient({
+      genesis: knowing(known),
+      gateway: 'http://gateway.test',
+      fetch: gateway,
+      now: () => now,
+    });
+  }
+
+  test('fetches the handover that a proof needs', async () => {
+    const client = clientOf('', { proof: toBase64(paid.proof) });
+    const answer = await client.outcome(keyIn(paid));
+
+    assert.ok(answer.status === 'settled' && !answer.historic);
+    assert.equal(client.genesis.epoch.number, 1);
+  });
+
+  test('takes a forged handover for a lie', async () => {
+    const client = clientOf('', { proof: toBase64(paid.proof) }, 'too-few-orderers');
+    const answer = await client.outcome(keyIn(paid));
+
+    assert.ok(answer.status === 'unknown' && answer.cause instanceof GatewayLiedError);
+    assert.equal(client.genesis.epoch.number, 0);
+  });
+
+  test('takes no answer from the keys of an ended epoch', async () => {
+    const [outcome, expiry, feed] = ['outcome', 'expiry', 'feed'].map((query) => row(query, 'epoch-0-present')) as [
+      Row,
+      Row,
+      Row,
+    ];
+    const ask = (reply: object) => clientOf('first', reply, 'first', GENESIS.createdMillis);
+
+    for (const answer of [
+      await ask({ proof: toBase64(outcome.proof) }).outcome(keyIn(outcome), BRIEFLY),
+      await ask({ absence: toBase64(expiry.proof) }).outcome(keyIn(expiry), BRIEFLY),
+    ]) {
+      assert.ok(answer.status === 'unknown' && answer.cause instanceof NoAnswerError);
+    }
+    await assert.rejects(ask({ proof: toBase64(feed.proof) }).feed(0, 0, BRIEFLY), NoAnswerError);
+  });
+
+  test('believes an expiry only if the epoch outlasted the window', async () => {
+    const expiry = row('expiry', 'epoch-1-present');
+    const message = knowing('first').epoch.bytesToSign('absence', TransactionKey, keyIn(paid));
+    const early = await Promise.all(
+      [0, 1].map(async (signer) => ({
+        signer,
+        signature: toHex(await sampleKey(`execution:${signer}@1`).sign(message)),
+      })),
+    );
+
+    assert.equal((await clientOf('', { absence: toBase64(expiry.proof) }).outcome(keyIn(expiry))).status, 'expired');
+    const answer = await clientOf('first', { absence: toBase64(encode(Signatures, early)) }).outcome(
+      keyIn(paid),
+      BRIEFLY,
+    );
+    assert.ok(answer.status === 'unknown' && answer.cause instanceof NoAnswerError);
+  });
+
+  test('calls an outcome under an old seal historic', async () => {
+    const answer = await clientOf('first', { proof: toBase64(paid.proof) }, 'first', nowMillis + 30_001).outcome(
+      keyIn(paid),
+    );
+
+    assert.ok(answer.status === 'settled' && answer.historic);
+  });
+});
