@@ -6,11 +6,12 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Polls the nodes of one layer in turn for new evidence of Byzantine behaviour. */
 final class EvidenceSearch {
@@ -25,13 +26,13 @@ final class EvidenceSearch {
     private record Offence(String offender, Class<? extends Evidence> kind) {}
 
     /**
-     * What one node has shown so far. An honest node lists one valid item for each offence. A node that sends an
+     * What one node has shown so far. An honest node lists one valid item for each offence, and each epoch at most. A node that sends an
      * invalid or repeated item is not asked again until its record is dropped, which bounds the work that a Byzantine
      * node can cause.
      */
     private static final class Source {
         final long sinceNanos = System.nanoTime();
-        final Set<Offence> shown = new HashSet<>();
+        final List<Offence> shown = new ArrayList<>();
         boolean discredited;
     }
 
@@ -58,8 +59,11 @@ final class EvidenceSearch {
                 return;
             }
             Evidence evidence = item.get();
+            var offence = new Offence(evidence.offender(), evidence.getClass());
             source.discredited = !provenFaults.provesFaulty(evidence)
-                    || !source.shown.add(new Offence(evidence.offender(), evidence.getClass()));
+                    || Collections.frequency(source.shown, offence)
+                            > provenFaults.epoch().number();
+            source.shown.add(offence);
         }
     }
 }

@@ -2,6 +2,7 @@ package granary.client.read;
 
 import granary.client.peer.Backoff;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.RefusalsRequest;
@@ -45,8 +46,9 @@ public final class RefusalReader {
 
     private long requests;
 
-    public RefusalReader(Committee executors, Host host) {
-        this.executors = executors;
+    public RefusalReader(Epoch epoch, Host host) {
+        executors = epoch.execution();
+        requests = RequestNumbers.firstIn(epoch);
         this.host = host;
         owed = new long[executors.size()];
     }
