@@ -13,6 +13,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.ReadySignatures;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -36,6 +37,7 @@ import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
@@ -230,6 +232,15 @@ public final class Samples {
                 new ClientMessage.Found(3, SEAL, ACCOUNT_3.proven()),
                 new OperatorMessage.StatusRequest(3),
                 new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L)), "1.2.3"),
+                new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(), "1.2.3", MembershipSamples.STATUS),
+                MembershipSamples.NOTICE,
+                new MembershipMessage.DirectoryRequest(1, Hash.ZERO),
+                new MembershipMessage.DirectoryPage(Hash.ZERO, MembershipSamples.CONTENTS),
+                new MembershipMessage.Amend(1, MembershipSamples.AMENDMENT, MembershipSamples.CONTENTS.addresses()),
+                new MembershipMessage.AmendAnswer(1, null),
+                new MembershipMessage.AmendAnswer(1, new AmendmentRefusal(AmendmentRefusal.Reason.STALE, "late")),
+                new MembershipMessage.EpochRequest(2),
+                new MembershipMessage.EpochConfirmed(2),
                 new OperatorMessage.RootsRequest(4, 0),
                 new OperatorMessage.LastFinalRequest(6),
                 new OperatorMessage.LastFinal(6, 7, Hash.ZERO, true),

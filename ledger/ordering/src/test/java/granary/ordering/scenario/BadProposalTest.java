@@ -22,6 +22,7 @@ import granary.protocol.message.OrderingMessage.History;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.verify.Fault;
+import granary.testbed.sim.ScriptedMachine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -233,10 +234,12 @@ class BadProposalTest {
         assertThat(stage.votesIn(1)).contains(Vote.toNullify(1));
 
         stage.cutPowerAndRestart();
-        stage.send(2, new EvidenceRequest(1, 0));
+        ScriptedMachine member = stage.world.scriptedClient(0);
+        stage.world.runUntil(() -> member.host().network().isConnected(stage.node.id()));
+        member.send(stage.node.id(), new EvidenceRequest(1, 0));
+        stage.world.runUntil(() -> !member.received(EvidenceItem.class).isEmpty());
 
-        Evidence evidence =
-                stage.peer(2).received(EvidenceItem.class).getFirst().evidence();
+        Evidence evidence = member.received(EvidenceItem.class).getFirst().evidence();
         assertThat(stage.world.keys().verifier().evidence(evidence).holds()).isTrue();
         assertThat(evidence.accused()).isEqualTo(stage.id(1));
     }

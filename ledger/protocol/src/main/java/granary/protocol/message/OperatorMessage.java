@@ -18,11 +18,20 @@ public sealed interface OperatorMessage extends Message {
     /** The node's host answers this request, so it is answered even while the disk is out of order. */
     record StatusRequest(long request) implements OperatorMessage {}
 
-    /** The version is that of the node's release. It is empty in the simulator. */
-    record Status(long request, NodeStatus status, SortedMap<String, Long> metrics, String version)
+    /** The version is that of the node's release. It is empty in the simulator. A node whose machine has not yet run reports no membership. */
+    record Status(
+            long request,
+            NodeStatus status,
+            SortedMap<String, Long> metrics,
+            String version,
+            @Nullable MembershipStatus membership)
             implements OperatorMessage {
         public Status(long request, NodeStatus status, SortedMap<String, Long> metrics) {
             this(request, status, metrics, "");
+        }
+
+        public Status(long request, NodeStatus status, SortedMap<String, Long> metrics, String version) {
+            this(request, status, metrics, version, null);
         }
     }
 

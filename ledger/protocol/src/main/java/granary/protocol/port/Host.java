@@ -21,6 +21,10 @@ public record Host(
         return new Host(clock, network, other, monitor, random, membership);
     }
 
+    public Host with(Membership other) {
+        return new Host(clock, network, workers, monitor, random, other);
+    }
+
     public Host with(Monitor other) {
         return new Host(clock, network, workers, other, random, membership);
     }

@@ -16,11 +16,13 @@ public record Direction(End from, End to) {
         MEMBER,
         HOLDER,
         ORDERER,
-        EXECUTOR;
+        EXECUTOR,
+        OUTSIDER;
 
         public static End of(Peer peer) {
             return switch (peer) {
-                case ClientId _, Outsider _ -> MEMBER;
+                case ClientId _ -> MEMBER;
+                case Outsider _ -> OUTSIDER;
                 case Guest guest -> of(guest.seat());
                 case NodeId node ->
                     switch (node.layer()) {
@@ -34,6 +36,9 @@ public record Direction(End from, End to) {
 
     /** A kind that is not set is let through, to be found malformed. */
     boolean carries(Envelope envelope) {
+        if ((from == End.OUTSIDER || to == End.OUTSIDER) && !envelope.hasMembership()) {
+            return false;
+        }
         return switch (envelope.getFamilyCase()) {
             case STORAGE -> carriesStorage(envelope);
             case ORDERING -> is(End.ORDERER, End.ORDERER);
@@ -41,6 +46,7 @@ public record Direction(End from, End to) {
             case EXECUTION -> carriesExecution(envelope);
             case CLIENT -> carriesClient(envelope);
             case OPERATOR -> carriesOperator(envelope);
+            case MEMBERSHIP -> carriesMembership(envelope);
             case FAMILY_NOT_SET -> true;
         };
     }
@@ -89,6 +95,14 @@ public record Direction(End from, End to) {
             case ROOTS, RECORDS -> is(End.EXECUTOR, End.MEMBER);
             case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST, LAST_FINAL_REQUEST -> true;
             case STATE_REQUEST, OWN_STATE, KIND_NOT_SET -> true;
+        };
+    }
+
+    private boolean carriesMembership(Envelope envelope) {
+        return switch (envelope.getMembership().getKindCase()) {
+            case AMEND -> from == End.MEMBER;
+            case AMEND_ANSWER -> to == End.MEMBER;
+            case NOTICE, DIRECTORY_REQUEST, DIRECTORY_PAGE, EPOCH_REQUEST, EPOCH_CONFIRMED, KIND_NOT_SET -> true;
         };
     }
 

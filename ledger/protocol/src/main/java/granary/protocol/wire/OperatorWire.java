@@ -8,6 +8,7 @@ import static granary.protocol.wire.ProtobufFields.unpackIfAny;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
@@ -36,14 +37,15 @@ final class OperatorWire {
         Operator.Builder out = Operator.newBuilder();
         return switch (message) {
             case StatusRequest(var request) -> out.setRequest(request).setStatusRequest(true);
-            case Status(var request, var status, var metrics, var version) ->
+            case Status(var request, var status, var metrics, var version, var membership) ->
                 out.setRequest(request)
                         .setStatus(Operator.Status.newBuilder()
                                 .setState(status.state().name())
                                 .setHeight(status.height())
                                 .setDetail(status.detail())
                                 .putAllMetrics(metrics)
-                                .setVersion(version));
+                                .setVersion(version)
+                                .setMembership(pack(membership)));
             case StateRequest() -> out.setStateRequest(true);
             case OwnState(var state) -> out.setOwnState(state.name());
             case RootsRequest(var request, var fromHeight) ->
@@ -102,6 +104,11 @@ final class OperatorWire {
     private static Status decodeStatus(long request, Operator.Status in) {
         var status = new NodeStatus(
                 ProtobufFields.named(NodeStatus.State.class, in.getState()), in.getHeight(), in.getDetail());
-        return new Status(request, status, new TreeMap<>(in.getMetricsMap()), in.getVersion());
+        return new Status(
+                request,
+                status,
+                new TreeMap<>(in.getMetricsMap()),
+                in.getVersion(),
+                unpackIfAny(in.getMembership(), MembershipStatus::read));
     }
 }

@@ -3,9 +3,11 @@ package granary.protocol.wire;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
@@ -18,8 +20,25 @@ import java.util.Optional;
 public final class Wire {
     private Wire() {}
 
+    /** A message, and the epoch in which it was sent. */
+    public record Tagged(long epoch, Message message) {}
+
+    /** Encodes a message of the first epoch. */
     public static byte[] encode(Message message) {
-        Envelope.Builder envelope = Envelope.newBuilder();
+        return encode(message, Epoch.FIRST_EPOCH);
+    }
+
+    public static byte[] encode(Message message, long epoch) {
+        return envelopeOf(message, epoch).toByteArray();
+    }
+
+    /** Whether a link would decode the message. Only its kind matters. */
+    public static boolean travels(Message message, Direction direction) {
+        return direction.carries(envelopeOf(message, Epoch.FIRST_EPOCH));
+    }
+
+    private static Envelope envelopeOf(Message message, long epoch) {
+        Envelope.Builder envelope = Envelope.newBuilder().setEpoch(epoch);
         return (switch (message) {
                     case StorageMessage storage -> envelope.setStorage(StorageWire.encode(storage));
                     case OrderingMessage ordering -> envelope.setOrdering(OrderingWire.encode(ordering));
@@ -27,9 +46,9 @@ public final class Wire {
                     case ExecutionMessage execution -> envelope.setExecution(ExecutionWire.encode(execution));
                     case ClientMessage client -> envelope.setClient(ClientWire.encode(client));
                     case OperatorMessage operator -> envelope.setOperator(OperatorWire.encode(operator));
+                    case MembershipMessage membership -> envelope.setMembership(MembershipWire.encode(membership));
                 })
-                .build()
-                .toByteArray();
+                .build();
     }
 
     /** Throws {@link MalformedException}, and nothing else, whatever the bytes. */
@@ -38,8 +57,10 @@ public final class Wire {
     }
 
     /** Decodes a peer's frame. If it is of a kind that does not travel that way, its layouts are never looked at. */
-    public static Optional<Message> decode(byte[] frame, Direction direction) {
-        return Optional.of(parse(frame)).filter(direction::carries).map(Wire::unpack);
+    public static Optional<Tagged> decode(byte[] frame, Direction direction) {
+        return Optional.of(parse(frame))
+                .filter(direction::carries)
+                .map(envelope -> new Tagged(envelope.getEpoch(), unpack(envelope)));
     }
 
     private static Envelope parse(byte[] frame) {
@@ -62,6 +83,7 @@ public final class Wire {
             case EXECUTION -> ExecutionWire.decode(envelope.getExecution());
             case CLIENT -> ClientWire.decode(envelope.getClient());
             case OPERATOR -> OperatorWire.decode(envelope.getOperator());
+            case MEMBERSHIP -> MembershipWire.decode(envelope.getMembership());
             case FAMILY_NOT_SET -> throw ProtobufFields.unknownKind();
         };
     }

@@ -23,7 +23,8 @@ class DirectionTest {
     void everyMessageTravelsSomeWay() {
         for (Message message : Samples.messages()) {
             byte[] frame = Wire.encode(message);
-            assertThat(ALL.stream().flatMap(direction -> Wire.decode(frame, direction).stream()))
+            assertThat(ALL.stream()
+                            .flatMap(direction -> Wire.decode(frame, direction).map(Wire.Tagged::message).stream()))
                     .isNotEmpty()
                     .containsOnly(message);
         }

@@ -246,7 +246,9 @@ public final class Links implements Network {
         receivingBytes = frame.length;
         Message message;
         try {
-            message = Wire.decode(frame, admission.from(sender)).orElse(null);
+            message = Wire.decode(frame, admission.from(sender))
+                    .map(Wire.Tagged::message)
+                    .orElse(null);
         } catch (MalformedException e) {
             monitor.blame(sender, Fault.MALFORMED);
             unwanted(sender);

@@ -1,5 +1,6 @@
 package granary.testbed.byzantine;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -51,7 +52,6 @@ import java.util.function.Supplier;
 public final class ByzantineInterceptor<M extends Machine> implements Machine, InterceptorChain {
     private static final int START = -1;
 
-    private final AdversaryIdentity adversary;
     private final Host host;
     private final Supplier<AdversaryPlan> plots;
     private final AttackIntensity intensity;
@@ -62,6 +62,7 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
 
     private final Set<Lie> on = EnumSet.noneOf(Lie.class);
     private AdversaryPlan adversaryPlan = AdversaryPlan.NONE;
+    private AdversaryIdentity adversary;
     private boolean isolated;
     private boolean ticking;
 
@@ -105,6 +106,21 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
     @Override
     public void disconnected(Peer peer) {
         honest.disconnected(peer);
+    }
+
+    @Override
+    public void enter(Epoch epoch) {
+        restartLiars(epoch);
+        honest.enter(epoch);
+    }
+
+    /** A liar's memory is of one epoch, so each begins afresh in the next. */
+    void restartLiars(Epoch epoch) {
+        adversary = new AdversaryIdentity(
+                adversary.self(), adversary.signer(), adversary.verifier().in(epoch));
+        liars.clear();
+        on.clear();
+        adversaryPlan = AdversaryPlan.NONE;
     }
 
     /** Takes up a change of the plot now. Otherwise that waits for a message, which an idle client may never get. */

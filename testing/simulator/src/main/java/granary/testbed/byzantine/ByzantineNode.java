@@ -1,6 +1,8 @@
 package granary.testbed.byzantine;
 
+import granary.protocol.charter.Charter;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Host;
@@ -9,12 +11,14 @@ import granary.protocol.port.NodeMachine;
 import granary.testbed.byzantine.plan.AdversaryIdentity;
 import granary.testbed.byzantine.plan.AdversaryPlan;
 import granary.testbed.byzantine.plan.AttackIntensity;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** An honest node inside a {@link ByzantineInterceptor}. */
+/** An honest node inside a {@link ByzantineInterceptor}. A newcomer tells no lie until it has its seat. */
 public final class ByzantineNode implements NodeMachine {
     private final ByzantineInterceptor<NodeMachine> chain;
+    private Role role;
 
     /** @param plots asked before every message, on the machine's thread */
     public ByzantineNode(
@@ -23,7 +27,9 @@ public final class ByzantineNode implements NodeMachine {
             Supplier<AdversaryPlan> plots,
             AttackIntensity intensity,
             Function<Host, NodeMachine> honest) {
-        chain = new ByzantineInterceptor<>(AdversaryIdentity.of(identity), host, plots, intensity, honest);
+        role = identity.role();
+        Supplier<AdversaryPlan> onceSeated = () -> role == Role.NEWCOMER ? AdversaryPlan.NONE : plots.get();
+        chain = new ByzantineInterceptor<>(AdversaryIdentity.of(identity), host, onceSeated, intensity, honest);
     }
 
     @Override
@@ -49,5 +55,27 @@ public final class ByzantineNode implements NodeMachine {
     @Override
     public NodeStatus status() {
         return chain.honest().status();
+    }
+
+    @Override
+    public void enter(NodeIdentity identity) {
+        role = identity.role();
+        chain.restartLiars(identity.epoch());
+        chain.honest().enter(identity);
+    }
+
+    @Override
+    public Optional<String> obstacleTo(Charter charter) {
+        return chain.honest().obstacleTo(charter);
+    }
+
+    @Override
+    public boolean isComplete() {
+        return chain.honest().isComplete();
+    }
+
+    @Override
+    public void onEnactable() {
+        chain.honest().onEnactable();
     }
 }

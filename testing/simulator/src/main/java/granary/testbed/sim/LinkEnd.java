@@ -1,7 +1,7 @@
 package granary.testbed.sim;
 
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
 import granary.testbed.sim.cost.TcpStream;
 import java.util.ArrayList;
@@ -29,19 +29,21 @@ final class LinkEnd {
     private @Nullable Connection connection;
     private @Nullable Peer announced;
     private Clock.Timer pendingChange = Clock.Timer.NONE;
+    private long number;
+    private boolean allowed = true;
     private int cuts;
 
     /** One direction of a connection. */
     private static final class Connection {
         final SimIncarnation receiver;
-        final Peer senderName;
+        final long number;
         final @Nullable TcpStream stream;
         int unread;
 
-        Connection(SimIncarnation receiver, Peer senderName, @Nullable TcpStream stream) {
+        Connection(SimIncarnation receiver, long number, @Nullable TcpStream stream) {
             this.stream = stream;
             this.receiver = receiver;
-            this.senderName = senderName;
+            this.number = number;
         }
     }
 
@@ -92,8 +94,23 @@ final class LinkEnd {
         }
     }
 
+    /** Files the link under the name that its owner's roster now gives the far end. */
+    void rename() {
+        if (announced != null) {
+            file();
+        }
+    }
+
+    void reconsiderRights() {
+        if (allowed != mayLink()) {
+            allowed = !allowed;
+            far.allowed = allowed;
+            reconsider();
+        }
+    }
+
     /** The size of the frame matters only where links have a rate. */
-    void carry(Message message, int frameBytes) {
+    void carry(SimMessage message, int frameBytes) {
         Connection used = connection;
         if (used != null && used.stream != null) {
             used.stream.offer(frameBytes, () -> used.receiver.execute(() -> deliver(used, message)));
@@ -112,9 +129,10 @@ final class LinkEnd {
         });
     }
 
-    private void deliver(Connection used, Message message) {
-        if (used.senderName.equals(far.announced)) {
-            world.links().deliver(new SimMessage(owner, far.owner, message), used.receiver, used.senderName);
+    /** A node's message may arrive over its next connection, but a client's belongs to one. */
+    private void deliver(Connection used, SimMessage message) {
+        if (far.announced != null && (owner instanceof SimNode || used.number == number)) {
+            world.links().arrive(message, used.receiver, far.announced);
         }
     }
 
@@ -143,19 +161,41 @@ final class LinkEnd {
         far.drop();
         SimIncarnation here = owner.incarnation();
         SimIncarnation there = far.owner.incarnation();
-        if (here != null && there != null && cuts == 0 && far.cuts == 0) {
-            long number = world.links().nextConnection();
-            open(here, there, number);
-            far.open(there, here, number);
+        allowed = mayLink();
+        far.allowed = allowed;
+        if (here != null && there != null && cuts == 0 && far.cuts == 0 && allowed) {
+            number = world.links().nextConnection();
+            far.number = number;
+            open(here, there);
+            far.open(there, here);
         }
     }
 
-    private void open(SimIncarnation here, SimIncarnation there, long number) {
-        Peer peer = far.owner.nameOn(number);
-        connection = new Connection(there, owner.nameOn(number), there.streamFrom(owner));
-        announced = peer;
-        owner.endsByPeer().computeIfAbsent(peer, _ -> new ArrayList<>(1)).add(this);
-        here.runAfter(0, () -> here.machine().connected(peer));
+    /**
+     * An end accepts only keys that it knows. A seated node is taken to listen at an address that everybody has, so those that do
+     * not know its key still reach it by dialing.
+     */
+    private boolean mayLink() {
+        return accepts(owner, far.owner) || accepts(far.owner, owner);
+    }
+
+    private static boolean accepts(SimProcess listener, SimProcess dialer) {
+        return listener instanceof SimNode
+                && listener.roster().knows(dialer.key())
+                && (listener.roster().self() instanceof NodeId
+                        || dialer.roster().knows(listener.key()));
+    }
+
+    private void open(SimIncarnation here, SimIncarnation there) {
+        long opened = number;
+        connection = new Connection(there, opened, there.streamFrom(owner));
+        file();
+        here.runAfter(0, () -> here.machine().connected(far.owner.nameAt(owner, opened)));
+    }
+
+    private void file() {
+        announced = far.owner.nameAt(owner, number);
+        owner.endsByPeer().computeIfAbsent(announced, _ -> new ArrayList<>(1)).add(this);
     }
 
     private void drop() {
@@ -172,7 +212,8 @@ final class LinkEnd {
         if (toPeer.isEmpty()) {
             owner.endsByPeer().remove(peer);
             if (incarnation != null) {
-                incarnation.runAfter(0, () -> incarnation.machine().disconnected(peer));
+                long closed = number;
+                incarnation.runAfter(0, () -> incarnation.machine().disconnected(far.owner.nameAt(owner, closed)));
             }
         }
     }

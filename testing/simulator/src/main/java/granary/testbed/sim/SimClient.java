@@ -1,7 +1,10 @@
 package granary.testbed.sim;
 
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.ClientMembership;
+import granary.protocol.membership.Directory;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -13,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One of a member's clients. It has no disk, so a crash makes it forget everything. */
 public final class SimClient<M extends Machine> extends SimProcess {
     private final int member;
+    private final Directory given;
     private final Function<Host, M> program;
     private @Nullable M machine;
 
-    SimClient(SimWorld world, int number, int member, Function<Host, M> program) {
-        super(world, number, new ClientId(member, 0));
+    SimClient(SimWorld world, int number, int member, Directory given, Function<Host, M> program) {
+        super(world, number, new ClientId(member, 0), given.epoch().keyOf(new MemberId(member)), given);
+        this.given = given;
         this.member = member;
         this.program = program;
     }
@@ -38,12 +43,24 @@ public final class SimClient<M extends Machine> extends SimProcess {
 
     @Override
     Machine createMachine(SimIncarnation incarnation, Host host) {
-        machine = program.apply(host);
-        return machine;
+        return new ClientMembership(host, incarnation, key(), given.epoch(), inner -> {
+            machine = program.apply(inner);
+            return machine;
+        });
     }
 
     @Override
-    Peer nameOn(long connection) {
+    Directory storedDirectory() {
+        return given;
+    }
+
+    @Override
+    void store(SimIncarnation incarnation, Directory directory, Runnable durable) {
+        incarnation.runAfter(0, durable);
+    }
+
+    @Override
+    Peer nameAt(SimProcess other, long connection) {
         return new ClientId(member, connection);
     }
 

@@ -1,8 +1,10 @@
 package granary.testbed.sim;
 
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Directory;
+import granary.protocol.membership.DirectoryHost;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
 import granary.protocol.port.DiskDamagedException;
@@ -26,7 +28,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a process, from its start to its crash: the machine, its thread, and the ports that it was given. */
-final class SimIncarnation implements Clock, Network, Workers {
+final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
     private static final int BACKGROUND_SLOWDOWN = 5;
     private static final long UPKEEP_PERIOD_MILLIS = 50;
     private static final int WORKERS = 4;
@@ -169,6 +171,23 @@ final class SimIncarnation implements Clock, Network, Workers {
     }
 
     @Override
+    public Directory found() {
+        return process.storedDirectory();
+    }
+
+    @Override
+    public void save(Directory directory, Runnable durable) {
+        process.store(this, directory, durable);
+    }
+
+    @Override
+    public void follow(Roster roster) {
+        if (!ended) {
+            process.follow(roster);
+        }
+    }
+
+    @Override
     public long wallMillis() {
         return process.wallMillis();
     }
@@ -262,7 +281,7 @@ final class SimIncarnation implements Clock, Network, Workers {
     }
 
     private boolean isSelf(Peer peer) {
-        return peer instanceof NodeId node && process.is(node);
+        return process instanceof SimNode && peer.equals(process.roster().self());
     }
 
     /** Can be cancelled even after it fell due, while the process was paused. */

@@ -1,14 +1,19 @@
 package granary.testbed.sim;
 
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.Message;
 import granary.protocol.port.Network;
+import granary.protocol.verify.Fault;
+import granary.protocol.wire.Direction;
+import granary.protocol.wire.LinkRule;
 import granary.protocol.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -17,13 +22,14 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The network. Every node is linked to every other node and to every client. */
+/** The network. Every node is linked to every other node and to every client, and each link applies the {@link LinkRule}. */
 public final class SimNetwork {
     /** Messages travel as objects, which is fast. One in this many is also encoded, as it would be on a socket. */
     private static final int WIRE_SAMPLE = 61;
 
     private final SimWorld world;
     private final List<Function<SimMessage, @Nullable Message>> filters = new ArrayList<>();
+    private final Map<Route, Boolean> travels = new HashMap<>();
     private long connections;
     private long messages;
 
@@ -32,6 +38,8 @@ public final class SimNetwork {
     public interface Rule {
         void lift();
     }
+
+    private record Route(Class<?> kind, Direction direction) {}
 
     private record Held(
             SimMessage envelope,
@@ -120,11 +128,11 @@ public final class SimNetwork {
     public void inject(SimMessage envelope) {
         envelope.from().ends().stream()
                 .filter(end -> end.peer().equals(envelope.to()))
-                .forEach(end -> end.carry(envelope.message(), frameBytes(envelope.message())));
+                .forEach(end -> end.carry(envelope, frameBytes(envelope.message())));
     }
 
     void lay(SimProcess one, SimProcess other) {
-        boolean twins = one instanceof SimNode node && other.is(node.id());
+        boolean twins = one.key().equals(other.key());
         if (!twins && (one instanceof SimNode || other instanceof SimNode)) {
             LinkEnd.join(one, other);
         }
@@ -142,19 +150,51 @@ public final class SimNetwork {
             passThroughWire(from, message);
         }
         int frameBytes = frameBytes(message);
+        int measuredBytes = frameBytes;
         for (Peer peer : peers) {
+            var rule = new LinkRule(from.roster().self(), peer);
+            if (from.isHonest() && !rule.permits(message)) {
+                continue;
+            }
+            if (measuredBytes == 0 && rule.maxFrameBytes() < Network.MAX_MESSAGE_BYTES) {
+                measuredBytes = Wire.encode(message).length;
+            }
+            if (measuredBytes > rule.maxFrameBytes()) {
+                Violation.unless(
+                        !from.isHonest(),
+                        () -> from + " sent " + peer + " a frame that is too large for their link: " + message);
+                continue;
+            }
             List<LinkEnd> ends = from.endsByPeer().get(peer);
             if (ends != null) {
                 ends.forEach(end -> transmit(from, end, message, frameBytes));
-            } else if (peer instanceof NodeId node && from.is(node)) {
+            } else if (from instanceof SimNode && peer.equals(from.roster().self())) {
                 SimIncarnation incarnation = Objects.requireNonNull(from.incarnation());
-                incarnation.runAfter(
-                        world.delayMicros(100), () -> deliver(new SimMessage(from, from, message), incarnation, peer));
+                var envelope = new SimMessage(from, from, message);
+                incarnation.runAfter(world.delayMicros(100), () -> {
+                    if (envelope.epoch() == from.roster().epochNumber()) {
+                        deliver(envelope, incarnation, peer);
+                    }
+                });
             }
         }
     }
 
-    void deliver(SimMessage envelope, SimIncarnation receiver, Peer sender) {
+    void arrive(SimMessage envelope, SimIncarnation receiver, Peer sender) {
+        Roster roster = envelope.to().roster();
+        Message message = envelope.message();
+        var rule = new LinkRule(sender, roster.self());
+        if (!travels.computeIfAbsent(
+                new Route(message.getClass(), rule.direction()), route -> Wire.travels(message, route.direction()))) {
+            if (rule.blamesSender()) {
+                envelope.to().monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+            }
+        } else if (rule.admits(new Wire.Tagged(envelope.epoch(), message), roster.epochNumber())) {
+            deliver(envelope, receiver, sender);
+        }
+    }
+
+    private void deliver(SimMessage envelope, SimIncarnation receiver, Peer sender) {
         for (Observer observer : world.observers()) {
             observer.delivered(envelope);
         }
@@ -194,9 +234,10 @@ public final class SimNetwork {
             return;
         }
         int bytes = filters.isEmpty() ? sentBytes : frameBytes(message);
-        end.carry(message, bytes);
+        var envelope = new SimMessage(from, end.peer(), message);
+        end.carry(envelope, bytes);
         if (SimConditions.happens(conditions.repeatedPerThousand(), world.random())) {
-            end.carry(message, bytes);
+            end.carry(envelope, bytes);
         }
     }
 }

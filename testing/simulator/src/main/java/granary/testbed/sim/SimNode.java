@@ -2,9 +2,14 @@ package granary.testbed.sim;
 
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Directory;
+import granary.protocol.membership.NodeMembership;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
+import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
@@ -13,6 +18,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.VoteMark;
+import granary.protocol.port.Writes;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -25,6 +31,9 @@ public final class SimNode extends SimProcess {
     private final NodeIdentity identity;
     private final SimDisk disk;
     private final SimVoteMark voteMark = new SimVoteMark(this);
+    private Directory directory;
+    private @Nullable NodeMembership membership;
+    private @Nullable Machine layer;
     private NodeFactory program;
     private @Nullable NodeFactory badRelease;
     private boolean keyIsUnused = true;
@@ -32,21 +41,82 @@ public final class SimNode extends SimProcess {
     private boolean stoppedOnUnreadableData;
 
     /** What was durable on the whole machine at one moment. */
-    public record Snapshot(SimDisk.Copy disk, VoteMark.@Nullable Stamp voteMark) {}
+    public record Snapshot(
+            SimDisk.Copy disk,
+            VoteMark.@Nullable Stamp voteMark,
+            @Nullable Directory directory) {
+        /** Creates a snapshot that leaves the directory as it is. */
+        public Snapshot(SimDisk.Copy disk, VoteMark.@Nullable Stamp voteMark) {
+            this(disk, voteMark, null);
+        }
+    }
 
-    SimNode(SimWorld world, int number, NodeIdentity identity, NodeFactory program) {
-        super(world, number, identity.self());
+    /** Lets any machine stand in a seat. It is always ready. */
+    private record StandIn(Machine machine) implements NodeMachine {
+        @Override
+        public void start() {
+            machine.start();
+        }
+
+        @Override
+        public void receive(Peer sender, Message message) {
+            machine.receive(sender, message);
+        }
+
+        @Override
+        public void connected(Peer peer) {
+            machine.connected(peer);
+        }
+
+        @Override
+        public void disconnected(Peer peer) {
+            machine.disconnected(peer);
+        }
+
+        @Override
+        public void enter(NodeIdentity identity) {
+            machine.enter(identity.epoch());
+        }
+
+        @Override
+        public NodeStatus status() {
+            return NodeStatus.ready(0);
+        }
+    }
+
+    SimNode(SimWorld world, int number, NodeIdentity identity, Directory directory, NodeFactory program) {
+        super(world, number, identity.self(), identity.signer().publicKey(), directory);
+        this.directory = directory;
         this.identity = identity;
         this.program = program;
-        this.disk = new SimDisk(this, DiskHeader.of(identity.genesis(), identity.self()));
+        this.disk = new SimDisk(this, isFounder() ? DiskHeader.of(identity.genesis(), identity.self()) : new Writes());
+        if (!isFounder()) {
+            voteMark.replace(null);
+        }
     }
 
     public NodeId id() {
         return identity.self();
     }
 
+    /** Its identity in the epoch that it is in, or was in when it stopped. */
     public NodeIdentity identity() {
-        return identity;
+        return membership == null ? identity : membership.identity();
+    }
+
+    public Role role() {
+        return membership == null ? identity.role() : membership.role();
+    }
+
+    /** What it reports of epochs, in this life or its last. */
+    public MembershipStatus membership() {
+        return Objects.requireNonNull(membership, () -> this + " has never run").report();
+    }
+
+    /** Leaves the node down, with this directory beside its key. */
+    public void replaceDirectory(Directory other) {
+        crash();
+        directory = other;
     }
 
     public SimDisk disk() {
@@ -58,21 +128,19 @@ public final class SimNode extends SimProcess {
     }
 
     public Snapshot snapshot() {
-        return new Snapshot(disk.copy(), voteMark.stamp());
+        return new Snapshot(disk.copy(), voteMark.stamp(), directory);
     }
 
     public <M extends Machine> M machine(Class<M> type) {
-        return type.cast(
-                Objects.requireNonNull(incarnation(), () -> this + " is down").machine());
+        return type.cast(Objects.requireNonNull(isUp() ? layer : null, () -> this + " is down"));
     }
 
     /** A node that is down reports that it is halted. */
     public NodeStatus status() {
-        SimIncarnation incarnation = incarnation();
-        if (incarnation == null) {
+        if (!isUp()) {
             return new NodeStatus(NodeStatus.State.HALTED, 0, waitingForDisk ? "its disk is out of order" : "down");
         }
-        return incarnation.machine() instanceof NodeMachine machine ? machine.status() : NodeStatus.ready(0);
+        return Objects.requireNonNull(membership).status();
     }
 
     public boolean isReady() {
@@ -106,7 +174,7 @@ public final class SimNode extends SimProcess {
 
     /** Starts a second process with the same key and a copy of the disk. Peers take both for this node. */
     public SimNode startTwin() {
-        SimNode twin = world.create(id(), program);
+        SimNode twin = world.create(identity, directory, program);
         twin.rollBack(snapshot());
         return twin;
     }
@@ -162,6 +230,7 @@ public final class SimNode extends SimProcess {
     public void rollBack(Snapshot older) {
         replaceDisk(older.disk());
         voteMark.replace(older.voteMark());
+        directory = Objects.requireNonNullElse(older.directory(), directory);
         start();
     }
 
@@ -175,19 +244,42 @@ public final class SimNode extends SimProcess {
 
     @Override
     public String toString() {
-        return id() + (world.node(id()).equals(this) ? "" : "'");
+        return id()
+                + (isFounder() ? "" : "#" + number())
+                + (world.holderOf(key()).equals(this) ? "" : "'");
     }
 
     @Override
     Machine createMachine(SimIncarnation incarnation, Host host) {
         NodeIdentity given = identity.withKeyUnused(keyIsUnused);
         keyIsUnused = false;
-        return Objects.requireNonNullElse(badRelease, program).create(given, host, disk.openFor(incarnation));
+        Disk opened = disk.openFor(incarnation);
+        layer = null;
+        membership = new NodeMembership(given, host, opened, incarnation, (present, inner) -> {
+            layer = Objects.requireNonNullElse(badRelease, program).create(present, inner, opened);
+            return layer instanceof NodeMachine machine ? machine : new StandIn(layer);
+        });
+        return membership;
     }
 
     @Override
-    Peer nameOn(long connection) {
-        return id();
+    Directory storedDirectory() {
+        return directory;
+    }
+
+    /** A crash may come before the file is replaced, or after that and before the machine hears of it. */
+    @Override
+    void store(SimIncarnation incarnation, Directory newer, Runnable durable) {
+        long halfMicros = delayOfWorkMicros(world.conditions().syncMicros());
+        incarnation.runAfter(halfMicros, () -> {
+            directory = newer;
+            incarnation.runAfter(halfMicros, durable);
+        });
+    }
+
+    @Override
+    Peer nameAt(SimProcess other, long connection) {
+        return other.roster().nameOf(key());
     }
 
     @Override
@@ -198,7 +290,7 @@ public final class SimNode extends SimProcess {
                             this,
                             List.of(sender),
                             new OperatorMessage.Status(
-                                    request, status(), monitor().metrics()));
+                                    request, status(), monitor().metrics(), "", membership()));
         } else {
             super.deliver(incarnation, sender, message);
         }
@@ -235,5 +327,9 @@ public final class SimNode extends SimProcess {
         if (waitingForDisk) {
             start();
         }
+    }
+
+    private boolean isFounder() {
+        return world.genesis().terms().seat(id()).key().equals(key());
     }
 }

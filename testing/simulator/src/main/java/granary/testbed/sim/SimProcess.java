@@ -1,8 +1,12 @@
 package granary.testbed.sim;
 
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Directory;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.Message;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
@@ -24,6 +28,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
 
     final SimWorld world;
     private final int number;
+    private final PublicKey key;
     private final SimMonitor monitor;
     private final List<LinkEnd> ends = new ArrayList<>();
     private final Map<Peer, List<LinkEnd>> endsByPeer = new HashMap<>();
@@ -34,8 +39,11 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     private boolean everFaulty;
     private long clockSkewMillis;
     private int slowdown = 1;
+    private Roster roster;
 
-    SimProcess(SimWorld world, int number, Peer name) {
+    SimProcess(SimWorld world, int number, Peer name, PublicKey key, Directory directory) {
+        this.key = key;
+        roster = new Roster(directory, key);
         this.world = world;
         this.number = number;
         this.monitor = new SimMonitor(this);
@@ -46,6 +54,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** Starts a new life, unless one is running. */
     public void start() {
         if (incarnation == null) {
+            roster = new Roster(storedDirectory(), key);
             var born = new SimIncarnation(this);
             incarnation = born;
             vanished = false;
@@ -140,6 +149,20 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
         return Objects.requireNonNull(host, "in this world links have no rate and work takes no time");
     }
 
+    public final PublicKey key() {
+        return key;
+    }
+
+    /** What its links go by, in this life or its last. */
+    public final Roster roster() {
+        return roster;
+    }
+
+    /** The epoch that it is in, or was in when it stopped. */
+    public final Epoch epoch() {
+        return roster.directory().epoch().at(roster.epochNumber());
+    }
+
     public final SimMonitor monitor() {
         return monitor;
     }
@@ -168,8 +191,24 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
 
     abstract Machine createMachine(SimIncarnation incarnation, Host host);
 
-    /** How a node that accepts a connection from this process comes to call it. */
-    abstract Peer nameOn(long connection);
+    /** What the other process now calls this one, at the far end of that connection. */
+    abstract Peer nameAt(SimProcess other, long connection);
+
+    /** The directory with which its next life begins. */
+    abstract Directory storedDirectory();
+
+    abstract void store(SimIncarnation incarnation, Directory directory, Runnable durable);
+
+    final void follow(Roster next) {
+        boolean changed = !next.directory().equals(roster.directory());
+        roster = next;
+        if (changed) {
+            endsByPeer.clear();
+            ends.forEach(LinkEnd::rename);
+            ends.forEach(LinkEnd::reconsiderRights);
+            world.onDirectory(next.directory());
+        }
+    }
 
     abstract void onDiskDamage(DiskDamagedException damage);
 

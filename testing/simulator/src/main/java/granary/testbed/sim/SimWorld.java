@@ -1,16 +1,25 @@
 package granary.testbed.sim;
 
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Directory;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.verify.Verifier;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.cost.Resources;
 import granary.testbed.sim.cost.WorkMeter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,6 +46,9 @@ public final class SimWorld {
     private final List<SimProcess> processes = new ArrayList<>();
     private final Map<NodeId, SimNode> seats = new TreeMap<>();
     private final List<Observer> observers = new ArrayList<>();
+    private final Map<PublicKey, SimNode> nodesByKey = new HashMap<>();
+    private final Directory founding;
+    private Directory newest;
     private SimConditions conditions = SimConditions.CALM;
     private @Nullable Resources resources;
     private long deadlineMillis = USUAL_DEADLINE_MILLIS;
@@ -51,6 +63,8 @@ public final class SimWorld {
         this.keys = keys;
         random = new SplittableRandom(seed);
         links = new SimNetwork(this);
+        founding = Directory.of(keys.verifier());
+        newest = founding;
     }
 
     /** A world in which links have a rate and work takes time. The keys must charge their work to the same meter. */
@@ -68,6 +82,20 @@ public final class SimWorld {
 
     public Genesis genesis() {
         return keys.genesis();
+    }
+
+    /** The directory of the first process that entered the newest epoch. */
+    public Directory directory() {
+        return newest;
+    }
+
+    /** The newest epoch that any process has entered. */
+    public Epoch epoch() {
+        return newest.epoch();
+    }
+
+    public Verifier verifier() {
+        return newest.verifier();
     }
 
     public RandomGenerator random() {
@@ -99,18 +127,21 @@ public final class SimWorld {
 
     /** Creates a node that is not yet running. A second one in the same seat is a twin of the first. */
     public SimNode create(NodeId id, NodeFactory program) {
-        var node = new SimNode(this, processes.size(), keys.identity(id), program);
-        SimNode first = seats.putIfAbsent(id, node);
-        if (first != null) {
-            first.markFaulty();
-            node.markFaulty();
-        }
-        add(node);
-        return node;
+        return create(keys.identity(id), founding, program);
+    }
+
+    /** Creates a node with a new key and an empty disk, which is not yet running. It is given the directory with its amendment. */
+    public SimNode createNewcomer(NodeId seat, Signer key, Directory given, NodeFactory program) {
+        return create(new NodeIdentity(seat, key, given.verifier(), false, Role.NEWCOMER), given, program);
     }
 
     public <M extends Machine> SimClient<M> startClient(int member, Function<Host, M> program) {
-        var client = new SimClient<>(this, processes.size(), member, program);
+        return startClient(member, founding, program);
+    }
+
+    /** Starts a client that is built for the directory's epoch. */
+    public <M extends Machine> SimClient<M> startClient(int member, Directory given, Function<Host, M> program) {
+        var client = new SimClient<>(this, processes.size(), member, given, program);
         add(client);
         client.start();
         return client;
@@ -131,11 +162,17 @@ public final class SimWorld {
         return scripted.seatedIn(client);
     }
 
+    /** The node with that key, whatever its role. */
+    public SimNode holderOf(PublicKey key) {
+        return Objects.requireNonNull(nodesByKey.get(key), () -> "nothing runs with the key " + key);
+    }
+
+    /** The holder of the seat in the newest epoch. */
     public SimNode node(NodeId id) {
         return Objects.requireNonNull(seats.get(id), () -> "nothing runs as " + id);
     }
 
-    /** In order of index, and without twins. */
+    /** The seated nodes of the newest epoch, in order of index, and without twins. */
     public List<SimNode> nodes(Layer layer) {
         return seats.values().stream()
                 .filter(node -> node.id().layer() == layer)
@@ -228,9 +265,35 @@ public final class SimWorld {
     }
 
     public String describeNodes() {
-        return seats.values().stream()
-                .map(node -> "  " + node + (node.isHonest() ? " " : " (faulty) ") + node.status())
+        return nodesByKey.values().stream()
+                .sorted(Comparator.comparing(SimNode::id).thenComparingInt(SimNode::number))
+                .map(node -> "  " + node + (node.isHonest() ? " " : " (faulty) ") + node.status()
+                        + (node.isUp() && !node.roster().directory().isEmpty() ? " " + node.membership() : ""))
                 .collect(Collectors.joining("\n"));
+    }
+
+    SimNode create(NodeIdentity identity, Directory given, NodeFactory program) {
+        var node = new SimNode(this, processes.size(), identity, given, program);
+        SimNode first = nodesByKey.putIfAbsent(node.key(), node);
+        if (first != null) {
+            first.markFaulty();
+            node.markFaulty();
+        } else if (epoch().terms().seat(node.id()).key().equals(node.key())) {
+            seats.put(node.id(), node);
+        }
+        add(node);
+        return node;
+    }
+
+    void onDirectory(Directory directory) {
+        if (directory.epoch().number() > epoch().number()) {
+            newest = directory;
+            seats.clear();
+            epoch().terms()
+                    .seated()
+                    .forEach(seat -> seats.computeIfAbsent(seat, _ -> nodesByKey.get(epoch().keyOf(seat))));
+            note("epoch " + epoch().number() + " begins");
+        }
     }
 
     Scheduler scheduler() {

@@ -199,7 +199,7 @@ public final class TestGenesis {
                         .toList());
     }
 
-    private Signer signerNamed(String name) {
+    public Signer signerNamed(String name) {
         return scheme.signer(name.getBytes(StandardCharsets.UTF_8));
     }
 }

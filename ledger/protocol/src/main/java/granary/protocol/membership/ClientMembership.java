@@ -1,0 +1,58 @@
+package granary.protocol.membership;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.message.MembershipMessage;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A client's membership machine. It follows the directory, and takes no part in making a handover. */
+public final class ClientMembership extends MembershipMachine {
+    private final Machine client;
+
+    /** @param builtFor the epoch for which the factory builds the client. It enters the stored directory's once it has started */
+    public ClientMembership(
+            Host host,
+            DirectoryHost store,
+            PublicKey clientKey,
+            Epoch builtFor,
+            Function<Host, ? extends Machine> factory) {
+        super(host, store, store.found(), clientKey, builtFor);
+        client = factory.apply(host.with(this));
+    }
+
+    @Override
+    public Optional<Enactment> enactable(long blockTimeMillis) {
+        return Optional.empty();
+    }
+
+    @Override
+    public void finalized(Block opening, VoteCertificate finalization) {
+        // The nodes make the handover, and their notices then lead to it.
+    }
+
+    @Override
+    public void echo(Block opening, VoteCertificate finalization) {
+        throw new IllegalStateException("only an executor echoes");
+    }
+
+    @Override
+    Machine inner() {
+        return client;
+    }
+
+    @Override
+    void enterInner(Epoch epoch) {
+        client.enter(epoch);
+    }
+
+    @Override
+    MembershipMessage.Notice ownNotice() {
+        return new MembershipMessage.Notice(epoch().number(), directory().hash(), false, List.of(), null);
+    }
+}

@@ -1,0 +1,290 @@
+package granary.protocol.membership;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.OpeningEcho;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.Charter;
+import granary.protocol.charter.ReadySignatures;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
+import granary.protocol.genesis.Signed;
+import granary.protocol.message.MembershipMessage.Amend;
+import granary.protocol.message.MembershipMessage.Notice;
+import granary.protocol.message.MembershipStatus;
+import granary.protocol.message.MembershipStatus.KnownAmendment;
+import granary.protocol.message.Message;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.NodeMachine;
+import granary.protocol.port.UnreadableDataException;
+import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A node's membership machine. It takes amendments, signs and gathers <i>ready</i>, makes the handover, and retires a leaver. */
+public final class NodeMembership extends MembershipMachine {
+    /** How often a node looks whether it is ready, complete or retired, while a change is under way. */
+    private static final long REVIEW_MILLIS = 100;
+
+    private final Disk disk;
+    private final AmendmentPool amendments;
+    private final NodeMachine layer;
+    private NodeIdentity identity;
+    private HandoverAssembly assembly;
+    private @Nullable ReadyTally ready;
+    private @Nullable Signed<OpeningEcho> ownEcho;
+    private String obstacle = "";
+    private boolean complete;
+    private boolean relieved;
+    private boolean wasEnactable;
+    private boolean reviewDue;
+
+    /** Stands in for the layer of a node whose key had retired before it started. */
+    private static final class NoLayer implements NodeMachine {
+        @Override
+        public void start() {}
+
+        @Override
+        public void receive(Peer sender, Message message) {}
+
+        @Override
+        public NodeStatus status() {
+            return new NodeStatus(NodeStatus.State.HALTED, 0, "its key has retired");
+        }
+    }
+
+    /** @param node gives the key and its seat. The epoch and the role follow from the directory */
+    public NodeMembership(
+            NodeIdentity node,
+            Host host,
+            Disk disk,
+            DirectoryHost store,
+            BiFunction<NodeIdentity, Host, NodeMachine> factory) {
+        this(node, host, disk, store, DiskMembership.merged(store.found(), disk), factory);
+    }
+
+    private NodeMembership(
+            NodeIdentity node,
+            Host host,
+            Disk disk,
+            DirectoryHost store,
+            Directory directory,
+            BiFunction<NodeIdentity, Host, NodeMachine> factory) {
+        super(host, store, directory, node.signer().publicKey(), directory.epoch());
+        this.disk = disk;
+        amendments = new AmendmentPool(host);
+        identity = as(node, directory.verifier());
+        assembly = new HandoverAssembly(identity.verifier(), host.monitor());
+        DiskMembership.note(disk, identity, directory);
+        layer = identity.role() == Role.RETIRED ? new NoLayer() : factory.apply(identity, host.with(this));
+    }
+
+    public NodeIdentity identity() {
+        return identity;
+    }
+
+    public Role role() {
+        return relieved ? Role.RETIRED : identity.role();
+    }
+
+    public NodeStatus status() {
+        return layer.status();
+    }
+
+    public MembershipStatus report() {
+        var known = new ArrayList<KnownAmendment>();
+        Optional<Charter> next = pending().map(Amendment::charter);
+        pending().ifPresent(amendment -> known.add(KnownAmendment.of(amendment, true)));
+        amendments.remembered().stream()
+                .filter(amendment -> !next.equals(Optional.of(amendment.charter())))
+                .forEach(amendment -> known.add(KnownAmendment.of(amendment, false)));
+        boolean holdsAll = complete || (identity.isSeated() && epoch().number() == Epoch.FIRST_EPOCH);
+        return new MembershipStatus(
+                identity.signer().publicKey(),
+                epoch().number(),
+                epoch().version(),
+                role(),
+                holdsAll,
+                known,
+                awaited(),
+                obstacle);
+    }
+
+    @Override
+    public void receive(Peer sender, Message message) {
+        if (message instanceof Amend amend && sender instanceof ClientId member) {
+            learn(amendments.onAmend(member, amend, newest()));
+        } else {
+            super.receive(sender, message);
+        }
+    }
+
+    @Override
+    public Optional<Enactment> enactable(long blockTimeMillis) {
+        ReadyTally tally = ready;
+        return tally == null
+                ? Optional.empty()
+                : pending()
+                        .filter(amendment -> amendment.charter().equals(tally.charter())
+                                && blockTimeMillis <= amendment.charter().deadlineMillis())
+                        .map(amendment -> new Enactment(amendment, tally.at(blockTimeMillis)))
+                        .filter(enactment -> enactment
+                                .ready()
+                                .suffice(epoch().terms(), enactment.amendment().terms()));
+    }
+
+    @Override
+    public void finalized(Block opening, VoteCertificate finalization) {
+        if (assembly.onFinalized(opening, finalization)) {
+            assemble();
+        }
+    }
+
+    @Override
+    public void echo(Block opening, VoteCertificate finalization) {
+        if (assembly.onFinalized(opening, finalization) && identity.isSeated() && ownEcho == null) {
+            ownEcho = identity.signed(OpeningEcho.of(opening.header()));
+            assembly.onEcho(identity.self(), ownEcho);
+            publish();
+        }
+        assemble();
+    }
+
+    @Override
+    Machine inner() {
+        return layer;
+    }
+
+    @Override
+    void enterInner(Epoch epoch) {
+        identity = as(identity, directory().verifier().at(epoch.number()));
+        assembly = new HandoverAssembly(identity.verifier(), host.monitor());
+        amendments.clear();
+        ready = null;
+        ownEcho = null;
+        complete = false;
+        DiskMembership.note(disk, identity, directory());
+        if (identity.role() != Role.RETIRED) {
+            layer.enter(identity);
+        }
+    }
+
+    @Override
+    Notice ownNotice() {
+        return new Notice(
+                epoch().number(), directory().hash(), complete, ready == null ? List.of() : ready.own(), ownEcho);
+    }
+
+    @Override
+    void onDirectory() {
+        notices.forEach(this::onNotice);
+        review();
+    }
+
+    @Override
+    void onNotice(Peer sender, Notice notice) {
+        Signed<OpeningEcho> echo = notice.echo();
+        if (echo != null
+                && notice.epoch() == epoch().number()
+                && sender instanceof NodeId node
+                && node.layer() == Layer.EXECUTION) {
+            assembly.onEcho(node, echo);
+            assemble();
+        }
+    }
+
+    private static NodeIdentity as(NodeIdentity node, Verifier verifier) {
+        Epoch epoch = verifier.epoch();
+        if (epoch.version() != Epoch.PROTOCOL_VERSION) {
+            throw new UnreadableDataException(
+                    "epoch %d runs version %d of the protocol, and needs a release that has it"
+                            .formatted(epoch.number(), epoch.version()));
+        }
+        return node.in(verifier, Roster.roleOf(node.signer().publicKey(), node.self(), epoch));
+    }
+
+    private void assemble() {
+        if (newest().epoch().number() == epoch().number()) {
+            assembly.next().ifPresent(next -> learn(newest().with(next)));
+        }
+    }
+
+    private void review() {
+        boolean owesCompletion = identity.isSeated() && epoch().number() > Epoch.FIRST_EPOCH && !complete;
+        complete |= owesCompletion && layer.isComplete();
+        relieved |= role() == Role.LEAVER && successorsAreComplete();
+        reviewReadiness();
+        publish();
+        boolean isEnactable = enactable(host.clock().wallMillis()).isPresent();
+        if (isEnactable && !wasEnactable) {
+            layer.onEnactable();
+        }
+        wasEnactable = isEnactable;
+        if (!reviewDue
+                && (owesCompletion
+                        || role() == Role.LEAVER
+                        || directory().amendment().isPresent())) {
+            reviewDue = true;
+            host.clock().after(REVIEW_MILLIS, () -> {
+                reviewDue = false;
+                review();
+            });
+        }
+    }
+
+    private void reviewReadiness() {
+        Charter charter = pending().map(Amendment::charter).orElse(null);
+        obstacle = "";
+        if (charter == null) {
+            ready = null;
+            return;
+        }
+        ReadyTally tally =
+                ready != null && ready.charter().equals(charter) ? ready : new ReadyTally(charter, identity.verifier());
+        ready = tally;
+        PublicKey key = identity.signer().publicKey();
+        if (charter.terms().seat(identity.self()).key().equals(key)) {
+            obstacle = directory().addressOf(key).isEmpty()
+                    ? "it has not signed an address"
+                    : layer.obstacleTo(charter)
+                            .or(() -> tally.missingLinks(roster(), host.network()))
+                            .orElse("");
+            if (obstacle.isEmpty()) {
+                tally.sign(identity, host.clock().wallMillis());
+            }
+        }
+        tally.review(identity.self(), notices, roster());
+    }
+
+    private List<NodeId> awaited() {
+        if (ready == null) {
+            return List.of();
+        }
+        ReadySignatures signatures = ready.at(host.clock().wallMillis());
+        return ready.charter().terms().seated().stream()
+                .filter(seat -> !signatures.has(seat))
+                .toList();
+    }
+
+    private boolean successorsAreComplete() {
+        Committee committee = epoch().committee(identity.self().layer());
+        return committee.nodes().stream()
+                        .map(notices::get)
+                        .filter(notice -> notice != null && notice.epoch() == epoch().number() && notice.complete())
+                        .count()
+                >= committee.liveQuorum();
+    }
+}

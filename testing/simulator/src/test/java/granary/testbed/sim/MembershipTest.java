@@ -1,0 +1,286 @@
+package granary.testbed.sim;
+
+import static granary.testbed.sim.EpochRig.layerOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.chain.Handover;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.AmendmentRefusal.Reason;
+import granary.protocol.charter.SignedAddress;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Directory;
+import granary.protocol.message.DirectoryContents;
+import granary.protocol.message.MembershipMessage.DirectoryPage;
+import granary.protocol.message.MembershipStatus;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Writes;
+import granary.testbed.sim.EpochRig.Recorder;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipTest {
+    private static final NodeId SEAT = NodeId.storage(1);
+    private static final Message FETCH = new StorageMessage.PieceRequest(Hash.ZERO, 0);
+    private static final Message ANSWER = new StorageMessage.Pieces(Hash.ZERO, List.of());
+    private static final Message OFFER = new StorageMessage.PiecesOffered(List.of());
+
+    private final EpochRig rig = new EpochRig(1);
+    private final SimWorld world = rig.world;
+    private final SimNode stayer = world.node(NodeId.storage(0));
+
+    @Test
+    void aNetworkThatHasNeverChangedDoesNothing() {
+        long events = world.events();
+        world.runFor(60_000);
+
+        assertThat(world.events()).isEqualTo(events);
+    }
+
+    @Test
+    void aSeatChangesHandsWithNoLinkClosed() {
+        layerOf(stayer).events.clear();
+
+        rig.enact(rig.replacing(List.of(SEAT)));
+
+        assertThat(layerOf(stayer).events)
+                .containsSubsequence(
+                        "up newcomer storage:1", "down newcomer storage:1", "entered 1 as seated", "up storage:1")
+                .containsSubsequence("down storage:1", "entered 1 as seated", "up leaver storage:1")
+                .containsOnlyOnce("up storage:2")
+                .doesNotContain("down storage:2");
+    }
+
+    @Test
+    void aNewcomerMayOnlyFetchAndALeaverOnlyAnswer() {
+        SimAmendment amendment = rig.replacing(List.of(SEAT)).begin();
+        SimNode newcomer = amendment.newcomers().getFirst();
+        SimNode leaver = amendment.leavers().getFirst();
+        world.runFor(1000);
+        assertThat(heardFrom(newcomer)).containsExactly("newcomer storage:1 sent PieceRequest");
+
+        rig.finish();
+        assertThat(heardFrom(newcomer)).hasSize(3);
+        assertThat(heardFrom(leaver)).containsExactly("leaver storage:1 sent Pieces");
+
+        rig.enact(rig.replacing(List.of()));
+        assertThat(heardFrom(leaver)).isEmpty();
+    }
+
+    @Test
+    void aMessageOfTheLastEpochIsDroppedWithoutBlame() {
+        SimNetwork.Rule held = world.links().hold(envelope -> envelope.message().equals(OFFER));
+        world.node(NodeId.storage(2)).send(stayer.id(), OFFER);
+        rig.enact(rig.replacing(List.of()));
+
+        held.lift();
+        world.runFor(500);
+
+        assertThat(layerOf(stayer).events).noneMatch(event -> event.contains("sent"));
+        assertThat(stayer.monitor().blames()).isEmpty();
+    }
+
+    @Test
+    void membersSignaturesAddUpAndStatusNamesTheSigners() {
+        SimAmendment amendment = rig.replacing(List.of());
+        assertThat(answersTo(amendment, 0, amendment.signedBy(0, 1)))
+                .containsOnly(Optional.of(Reason.TOO_FEW_SIGNATURES));
+        assertThat(answersTo(amendment, 4, amendment.signedBy(4))).containsOnly(Optional.of(Reason.TOO_FEW_SIGNATURES));
+        assertThat(stayer.membership().amendments().getFirst().signers()).containsExactly(0, 1, 4);
+        assertThat(stayer.roster().directory().isEmpty()).isTrue();
+
+        assertThat(answersTo(amendment, 2, amendment.signedBy(2))).containsOnly(Optional.empty());
+        assertThat(stayer.membership().amendments()).singleElement().matches(MembershipStatus.KnownAmendment::pending);
+    }
+
+    @Test
+    void aBadOrOvertakenAmendmentIsRefusedAndChangesNothing() {
+        SimAmendment first = rig.replacing(List.of(SEAT));
+        assertThat(answersTo(first, 0, first.signed())).containsOnly(Optional.empty());
+        Directory before = stayer.roster().directory();
+        SimAmendment unsafe = rig.replacing(List.of()).expel(NodeId.ordering(1)).expel(NodeId.ordering(2));
+        SimAmendment earlier = rig.replacing(List.of()).lapsingAfter(10_000);
+
+        assertThat(answersTo(unsafe, 1, unsafe.signed())).containsOnly(Optional.of(Reason.UNSAFE_LAYER));
+        assertThat(answersTo(earlier, 1, earlier.signed())).containsOnly(Optional.of(Reason.STALE));
+        assertThat(stayer.roster().directory()).isEqualTo(before);
+    }
+
+    @Test
+    void aNewcomerHoldsTheCharterUpUntilItIsReadyAndAgainOnceItStops() {
+        SimNode newcomer = rig.replacing(List.of(SEAT)).begin().newcomers().getFirst();
+        layerOf(newcomer).obstacle = Optional.of("it lacks pieces");
+        world.runFor(2000);
+        assertThat(rig.enactable()).isEmpty();
+        assertThat(stayer.membership().awaited()).containsExactly(SEAT);
+        assertThat(newcomer.membership().obstacle()).isEqualTo("it lacks pieces");
+
+        layerOf(newcomer).obstacle = Optional.empty();
+        world.runUntil(() -> rig.enactable().isPresent());
+        assertThat(world.reaches(() -> rig.enactable().isEmpty(), 70_000))
+                .as("a gap between two minutes")
+                .isFalse();
+
+        newcomer.crash();
+        world.runUntil(() -> rig.enactable().isEmpty());
+    }
+
+    @Test
+    void anAmendmentLapses() {
+        rig.replacing(List.of()).lapsingAfter(3000).begin();
+        world.runUntil(() -> rig.enactable().isPresent());
+
+        world.runFor(3000);
+
+        assertThat(rig.enactable()).isEmpty();
+        assertThat(stayer.membership().amendments()).isEmpty();
+    }
+
+    @Test
+    void tooFewEchoesMakeNoHandover() {
+        rig.replacing(List.of()).begin();
+
+        rig.finalizeFor(world.nodes(Layer.EXECUTION).subList(0, 2));
+        world.runFor(10_000);
+
+        assertThat(world.epoch().number()).isZero();
+    }
+
+    @Test
+    void aLeaverRetiresOnlyOnceEnoughOfItsLayerAreComplete() {
+        List<SimNode> slow = List.of(stayer, world.node(NodeId.storage(2)));
+        slow.forEach(node -> layerOf(node).complete = false);
+        SimNode leaver = rig.enact(rig.replacing(List.of(SEAT))).leavers().getFirst();
+        leaver.restart();
+        world.runFor(10_000);
+        assertThat(leaver.role()).isEqualTo(Role.LEAVER);
+
+        layerOf(stayer).complete = true;
+
+        world.runUntil(() -> leaver.role() == Role.RETIRED);
+    }
+
+    @Test
+    void aNodeThatLosesItsDirectoryOrItsDiskStillKnowsItsEpoch() {
+        rig.enact(rig.replacing(List.of(SEAT)));
+        world.links().isolate(List.of(stayer));
+        stayer.wipe();
+        assertThat(stayer.epoch().number()).isOne();
+
+        stayer.wrap(program -> (identity, host, disk) -> {
+            disk.sync(new Writes(), () -> {});
+            return program.create(identity, host, disk);
+        });
+        stayer.restart();
+        world.runFor(500);
+        stayer.replaceDirectory(Directory.of(world.keys().verifier()));
+        stayer.start();
+        assertThat(stayer.epoch().number()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSleeperAndAClientWithGenesisReachThePresentPastPeersThatLieOrSayNothing(boolean forging) {
+        stayer.crash();
+        List<NodeId> others = world.genesis().nodes().stream()
+                .filter(seat -> !stayer.is(seat))
+                .toList();
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            rig.enact(rig.replacing(others)).leavers().forEach(SimNode::crash);
+        }
+        List<SimNode> liars =
+                world.nodes().stream().filter(node -> node.id().index() > 0).toList();
+        liars.forEach(SimNode::markFaulty);
+        Handover first = world.verifier().handovers().getFirst();
+        var forged = new DirectoryPage(
+                Hash.ZERO,
+                new DirectoryContents(
+                        List.of(new Handover(first.block(), first.finalization(), CommitteeSignatures.NONE)),
+                        null,
+                        List.of()));
+        world.links()
+                .rewrite(envelope -> envelope.carries(DirectoryPage.class)
+                                && !envelope.from().isHonest()
+                        ? (forging ? forged : null)
+                        : envelope.message());
+
+        stayer.start();
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        world.runUntil(() -> stayer.epoch().number() == 3 && client.epoch().number() == 3, 1000);
+
+        assertThat(client.machine().events)
+                .filteredOn(event -> event.startsWith("entered"))
+                .containsExactly("entered 1", "entered 2", "entered 3");
+        assertThat(client.machine().events).noneMatch(event -> event.contains("outsider"));
+    }
+
+    @Test
+    void onlyNodesOfItsOwnEpochConfirmAClientsEpoch() {
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        var confirmed = new AtomicInteger();
+        client.machine().host.membership().confirmEpoch(confirmed::incrementAndGet);
+        world.runUntil(() -> confirmed.get() == 1);
+        world.links().drop(envelope -> envelope.to().equals(client) && envelope.carries(DirectoryPage.class));
+        rig.replacing(List.of()).begin();
+        rig.finalizeFor(world.nodes(Layer.EXECUTION));
+        world.runFor(1000);
+
+        client.machine().host.membership().confirmEpoch(confirmed::incrementAndGet);
+        world.runFor(5000);
+
+        assertThat(confirmed).hasValue(1);
+    }
+
+    @Test
+    void aMoveReachesEverybodyButASecondMustWait() {
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        IntSupplier knownPort = () -> client.roster()
+                .directory()
+                .addressOf(stayer.key())
+                .orElseThrow()
+                .port();
+        move(1);
+        world.runUntil(() -> knownPort.getAsInt() == 1);
+        world.runFor(500);
+
+        move(2);
+
+        assertThat(world.reaches(() -> knownPort.getAsInt() == 2, 8000)).isFalse();
+        world.runUntil(() -> knownPort.getAsInt() == 2, 4000);
+    }
+
+    private void move(int port) {
+        stayer.replaceDirectory(stayer.roster()
+                .directory()
+                .with(SignedAddress.sign(world.genesis(), stayer.identity().signer(), port, "moved", port)));
+        stayer.start();
+    }
+
+    private List<Optional<Reason>> answersTo(SimAmendment draft, int member, Amendment amendment) {
+        draft.submit(member, amendment);
+        world.runUntil(() -> draft.answers().size() == 12);
+        world.runFor(200);
+        return draft.answers().stream()
+                .map(answer -> answer.map(AmendmentRefusal::reason))
+                .toList();
+    }
+
+    /** Only a faulty sender's own link lets through what its role does not allow. */
+    private List<String> heardFrom(SimNode sender) {
+        sender.markFaulty();
+        layerOf(stayer).events.clear();
+        List.of(FETCH, ANSWER, OFFER).forEach(message -> sender.send(stayer.id(), message));
+        world.runFor(500);
+        return layerOf(stayer).events;
+    }
+}
