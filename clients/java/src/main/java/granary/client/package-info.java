@@ -27,6 +27,8 @@
  *   <li>Settled and refused rest on a receipt under a seal that this client verified; expired, on a quorum of signed
  *       absences; invalid, on its own check of the bytes. Everything else is unknown.
  *   <li>A read is proven at or above every height that this client had seen saved or read when the read began.
+ *   <li>No answer rests on keys that are known to have retired, or reaches its caller before the {@code EpochCheck} shows that
+ *       its epoch went on until lately. In a new epoch, {@code OpenCalls} makes every unanswered call again.
  *   <li>No peer can make it hold or send without bound.
  * </ul>
  */

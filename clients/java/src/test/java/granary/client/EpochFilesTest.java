@@ -1,7 +1,13 @@
 package granary.client;
 
+import static granary.client.EpochVectors.FOUNDING;
+import static granary.client.EpochVectors.ROWS;
+import static granary.client.EpochVectors.VECTORS;
+import static granary.client.EpochVectors.hexOf;
+import static granary.client.EpochVectors.knowing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.EpochVectors.Row;
 import granary.client.file.FileKind;
 import granary.client.file.FileVerdict;
 import granary.client.file.HandoverFile;
@@ -9,53 +15,24 @@ import granary.client.file.PaymentFile;
 import granary.client.file.ProofFile;
 import granary.client.file.ReceiptFile;
 import granary.client.file.StatementFile;
-import granary.protocol.chain.Handover;
-import granary.protocol.codec.Bytes;
-import granary.protocol.codec.LayoutReader;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.GenesisFile;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.Receipt;
 import granary.protocol.statement.AccountStatement;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verifier;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Holds the proof files to the published verdicts on epochs, and publishes the true ones for {@code epochs.test.ts}. */
 class EpochFilesTest {
-    private static final Path VECTORS = Path.of("../..", "docs", "vectors");
-    private static final Verifier FOUNDING =
-            new Verifier(GenesisFile.read(VECTORS.resolve("genesis.json")), Ed25519.SCHEME);
-
-    private record Row(String query, String name, String verdict, String known, String subject, String proof) {
-        LayoutReader in() {
-            return new LayoutReader(HexFormat.of().parseHex(proof));
-        }
-    }
-
-    private final List<Row> rows;
-
-    EpochFilesTest() throws IOException {
-        rows = Files.readAllLines(VECTORS.resolve("epochs.csv")).stream()
-                .skip(1)
-                .map(line -> line.split(",", -1))
-                .map(cells -> new Row(cells[0], cells[1], cells[2], cells[3], cells[4], cells[5]))
-                .toList();
-    }
-
     @Test
     void everyFileHasItsRowsVerdict() {
-        assertThat(rows).isNotEmpty().allSatisfy(row -> {
+        assertThat(ROWS).isNotEmpty().allSatisfy(row -> {
             Verifier reader = knowing(row.known());
             textsOf(row, reader.epoch())
                     .forEach(text -> assertThat(verdictOn(text, reader))
@@ -97,7 +74,7 @@ class EpochFilesTest {
     }
 
     private List<String> trueTexts(Epoch writer) {
-        return rows.stream()
+        return ROWS.stream()
                 .filter(row -> row.name().equals("epoch-1-present"))
                 .flatMap(row -> textsOf(row, writer).stream())
                 .toList();
@@ -106,10 +83,7 @@ class EpochFilesTest {
     private static List<String> textsOf(Row row, Epoch writer) {
         return switch (row.query()) {
             case "outcome" ->
-                List.of(new ReceiptFile(
-                                Transaction.parse(Bytes.wrap(HexFormat.of().parseHex(row.subject()))),
-                                OutcomeProof.own(Receipt.read(row.in())))
-                        .toJson(writer));
+                List.of(new ReceiptFile(row.transaction(), OutcomeProof.own(Receipt.read(row.in()))).toJson(writer));
             case "payment" -> List.of(PaymentFile.read(row.in()).toJson(writer));
             case "statement" -> {
                 var file = new StatementFile(AccountStatement.read(row.in()));
@@ -129,23 +103,5 @@ class EpochFilesTest {
             return genuine.file().isHistoric(reader.epoch()) ? "historic" : "proven";
         }
         return "unproven";
-    }
-
-    private Verifier knowing(String names) {
-        return FOUNDING.after(Stream.of(names.split(" ", -1))
-                        .filter(name -> !name.isEmpty())
-                        .map(name -> LayoutReader.decode(HexFormat.of().parseHex(hexOf(name)), Handover::read))
-                        .toList())
-                .orThrow()
-                .value();
-    }
-
-    private String hexOf(String handover) {
-        return rows.stream()
-                .filter(row -> row.name().equals(handover))
-                .findFirst()
-                .orElseThrow()
-                .proof()
-                .substring(2);
     }
 }

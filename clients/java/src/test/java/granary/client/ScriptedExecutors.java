@@ -29,6 +29,15 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
     /** The sender of each message that the client had no use for. */
     final List<Peer> unwanted = new ArrayList<>();
 
+    /** What the client has sent to storage nodes. */
+    final List<Message> toStorage = new ArrayList<>();
+
+    /** How long the storage nodes take to confirm the client's epoch. */
+    long confirmationMillis;
+
+    /** How long after genesis the client started. */
+    long ledgerAgeMillis;
+
     private record Event(long dueMillis, long number, Runnable action) {}
 
     private final NavigableSet<Event> events =
@@ -45,7 +54,13 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
                 verifier,
                 0,
                 SampleGenesis.signer("client"),
-                new Host(this, this, this, this, new SplittableRandom(1), new FixedMembership(verifier.epoch(), this)));
+                new Host(
+                        this,
+                        this,
+                        this,
+                        this,
+                        new SplittableRandom(1),
+                        new FixedMembership(verifier.epoch(), new Confirmations())));
     }
 
     /** Puts one question to the client. The script hears each message that the client sends to an executor. */
@@ -67,7 +82,7 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
 
     @Override
     public long wallMillis() {
-        return verifier.genesis().createdMillis() + elapsedMillis;
+        return verifier.genesis().createdMillis() + ledgerAgeMillis + elapsedMillis;
     }
 
     @Override
@@ -86,6 +101,8 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
     public void send(Peer to, Message message) {
         if (to instanceof NodeId node && node.layer() == Layer.EXECUTION) {
             script.accept(node, message);
+        } else {
+            toStorage.add(message);
         }
     }
 
@@ -125,4 +142,21 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
 
     @Override
     public void blame(Peer peer, Fault fault) {}
+
+    private final class Confirmations implements Clock {
+        @Override
+        public long wallMillis() {
+            return ScriptedExecutors.this.wallMillis();
+        }
+
+        @Override
+        public long steadyMillis() {
+            return elapsedMillis;
+        }
+
+        @Override
+        public Timer after(long delayMillis, Runnable action) {
+            return ScriptedExecutors.this.after(delayMillis + confirmationMillis, action);
+        }
+    }
 }

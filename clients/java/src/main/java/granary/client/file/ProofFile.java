@@ -10,6 +10,6 @@ public sealed interface ProofFile permits ReceiptFile, PaymentFile, StatementFil
      */
     boolean isHistoric(Epoch known);
 
-    /** @param known the newest epoch that the writer knows, such as {@link granary.client.GranaryClient#epoch} */
+    /** Returns the text, with handovers from the newest epoch that the writer knows, such as {@link granary.client.GranaryClient#epoch} */
     String toJson(Epoch known);
 }

@@ -32,7 +32,11 @@ public record Block(
 
     private static final int HEADER_BYTES = 96;
 
-    /** @param extension what a later version carries into the new epoch, after the reservations */
+    /**
+     * The contents of an opening block.
+     *
+     * @param extension what a later version carries into the new epoch, after the reservations
+     */
     public record Opening(Amendment amendment, Bytes extension) {
         private Encodable with(Reservations reservations) {
             return out -> out.put(amendment)
