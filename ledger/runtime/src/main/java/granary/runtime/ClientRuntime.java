@@ -50,7 +50,13 @@ public final class ClientRuntime implements AutoCloseable {
      */
     public <M extends Machine> HostedClient<M> host(
             Epoch epoch, Signer clientKey, Predicate<NodeId> dialed, Function<Host, M> factory) {
-        var client = new HostedClient<M>(loops.next(), pools, epoch, clientKey, hooks);
+        return host(DirectorySource.of(epoch), clientKey, dialed, factory);
+    }
+
+    /** Does as the other form, from a directory. The machine begins in that directory's epoch, and is taken into each later one. */
+    public <M extends Machine> HostedClient<M> host(
+            DirectorySource source, Signer clientKey, Predicate<NodeId> dialed, Function<Host, M> factory) {
+        var client = new HostedClient<M>(loops.next(), pools, source, clientKey, hooks);
         clients.add(client);
         var _ = client.ended().whenComplete((_, _) -> clients.remove(client));
         client.begin(dialed, factory);

@@ -1,9 +1,12 @@
 package granary.runtime;
 
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.ClientMembership;
+import granary.protocol.membership.Directory;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -31,18 +34,31 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
     private final ClientHooks hooks;
     private final Incarnation incarnation;
     private final Links links;
+    private final DirectorySource source;
+    private final PublicKey clientKey;
+    private final DirectoryStore store;
     private final MetricsRegistry metrics = new MetricsRegistry();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final AtomicBoolean ending = new AtomicBoolean();
     private @Nullable M machine;
-    /** The machine itself, unless a hook has wrapped it. */
+    /** The membership machine, which holds the machine itself or a hook's wrapper of it. */
     private @Nullable Machine outermost;
 
-    HostedClient(EventLoop loop, WorkerPools pools, Epoch epoch, Signer clientKey, ClientHooks hooks) {
+    HostedClient(EventLoop loop, WorkerPools pools, DirectorySource source, Signer clientKey, ClientHooks hooks) {
         this.loop = loop;
         this.hooks = hooks;
+        this.source = source;
+        this.clientKey = clientKey.publicKey();
         incarnation = new Incarnation(loop, pools, this::end);
-        links = new Links(loop, epoch, clientKey, pools.handshakes(), hooks.connections(), metrics, new Listener());
+        links = new Links(
+                loop,
+                source.directory().epoch(),
+                clientKey,
+                pools.handshakes(),
+                hooks.connections(),
+                metrics,
+                new Listener());
+        store = new DirectoryStore(source, clientKey.publicKey(), links);
     }
 
     /**
@@ -55,6 +71,11 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
     public SortedMap<String, Long> metrics() {
         return metrics.snapshot();
+    }
+
+    /** The newest directory that the client has stored. */
+    public Directory directory() {
+        return links.roster().directory();
     }
 
     public OtherReleases otherReleases() {
@@ -74,12 +95,17 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
     void begin(Predicate<NodeId> dialed, Function<Host, M> factory) {
         incarnation.execute(() -> {
-            outermost = hooks.wrap(incarnation.host(links, metrics, links.epoch()), host -> {
-                machine = factory.apply(host);
-                return machine;
-            });
+            Epoch epoch = source.directory().epoch();
+            outermost = new ClientMembership(
+                    incarnation.host(links, metrics, epoch),
+                    store.openFor(incarnation),
+                    clientKey,
+                    inner -> hooks.wrap(inner, host -> {
+                        machine = factory.apply(host);
+                        return machine;
+                    }));
             outermost.start();
-            links.open(dialed);
+            links.open(dialed, source.contacts());
         });
     }
 

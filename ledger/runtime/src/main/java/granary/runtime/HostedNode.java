@@ -1,6 +1,8 @@
 package granary.runtime;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.NodeIdentity;
 import granary.runtime.disk.GroupCommitDisk;
@@ -8,6 +10,7 @@ import granary.runtime.metrics.ObservedNode;
 import granary.runtime.monitor.MetricsRegistry;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +32,16 @@ record HostedNode(
         Supplier<@Nullable Incarnation> incarnation,
         Supplier<@Nullable GroupCommitDisk> disk)
         implements ObservedNode {
+    @Override
+    public Epoch epoch() {
+        return dispatcher.links().roster().directory().epoch();
+    }
+
+    @Override
+    public Optional<MembershipStatus> lastMembership() {
+        return dispatcher.lastMembership();
+    }
+
     @Override
     public NodeStatus lastStatus() {
         return dispatcher.lastStatus();

@@ -1,13 +1,18 @@
 package granary.runtime;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.NodeMembership;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.message.OperatorMessage.StateRequest;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.message.OperatorMessage.StatusRequest;
+import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
@@ -21,6 +26,7 @@ import granary.runtime.monitor.ProcessStats;
 import granary.runtime.monitor.Release;
 import io.netty.channel.EventLoop;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,28 +44,34 @@ import org.slf4j.LoggerFactory;
 final class NodeDispatcher implements LinkListener {
     private static final Logger LOG = LoggerFactory.getLogger(NodeDispatcher.class);
 
+    private final NodeIdentity identity;
     private final NodeId self;
+    private final DirectoryStore directory;
     private final MetricsRegistry metrics;
     private final LongSupplier diskWaitMillis;
     private final Links links;
     private final PeerStatusPoll peerPoll;
     private @Nullable RunningMachine running;
     private volatile NodeStatus lastStatus = new NodeStatus(NodeStatus.State.CATCHING_UP, 0, "starting");
+    private volatile @Nullable MembershipStatus lastMembership;
     private boolean opened;
 
-    private record RunningMachine(Incarnation incarnation, NodeMachine machine) {}
+    private record RunningMachine(Incarnation incarnation, NodeMembership machine) {}
 
     NodeDispatcher(
             EventLoop loop,
             NodeIdentity identity,
+            DirectorySource source,
             WorkerPools pools,
             ConnectionHook hook,
             MetricsRegistry metrics,
             LongSupplier diskWaitMillis) {
         this.diskWaitMillis = diskWaitMillis;
+        this.identity = identity;
         this.self = identity.self();
         this.metrics = metrics;
         links = new Links(loop, identity.epoch(), identity.signer(), pools.handshakes(), hook, metrics, this);
+        directory = new DirectoryStore(source, identity.signer().publicKey(), links);
         peerPoll = new PeerStatusPoll(loop, links);
     }
 
@@ -77,26 +89,40 @@ final class NodeDispatcher implements LinkListener {
         return diskWaitMillis.getAsLong();
     }
 
+    /** Any thread may call this method. */
+    Optional<MembershipStatus> lastMembership() {
+        return Optional.ofNullable(lastMembership);
+    }
+
     Connections probe() {
         var _ = status();
         Set<NodeId> nodes = links.nodes();
-        return new Connections(nodes, links.count() - nodes.size(), links.unsentBytes());
+        return new Connections(nodes, links.clients(), links.unsentBytes());
     }
 
     CompletableFuture<Map<NodeId, NodeStatus.State>> pollPeers() {
-        peerPoll.heard(self, status().state());
+        if (links.roster().self().equals(self)) {
+            peerPoll.heard(self, status().state());
+        }
         return peerPoll.take();
     }
 
-    void begin(Incarnation incarnation, Function<Host, NodeMachine> factory) {
+    void begin(Incarnation incarnation, Disk disk, Function<Host, NodeMachine> factory) {
         running = null;
         // Peers must learn that whatever they sent before is gone.
         links.dropAll();
         incarnation.attempt(() -> {
-            Consumer<Message> toSelf =
-                    message -> incarnation.execute(() -> tell(machine -> machine.receive(self, message)));
-            NodeMachine machine =
-                    factory.apply(incarnation.host(new NodeNetwork(self, links, toSelf), metrics, links.epoch()));
+            Consumer<Message> toSelf = message -> {
+                long sentIn = links.roster().epochNumber();
+                incarnation.execute(() -> {
+                    if (links.roster().epochNumber() == sentIn) {
+                        tell(machine -> machine.receive(links.roster().self(), message));
+                    }
+                });
+            };
+            Host host = incarnation.host(new NodeNetwork(links, toSelf), metrics, identity.epoch());
+            var machine = new NodeMembership(
+                    identity, host, disk, directory.openFor(incarnation), (_, inner) -> factory.apply(inner));
             running = new RunningMachine(incarnation, machine);
             machine.start();
             incarnation.every(1000, this::status);
@@ -132,11 +158,13 @@ final class NodeDispatcher implements LinkListener {
             SortedMap<String, Long> snapshot = metrics.snapshot();
             ProcessStats.addTo(snapshot);
             snapshot.put(OperatorClient.WALL_CLOCK_METRIC, System.currentTimeMillis());
-            links.send(sender, new Status(request, status(), snapshot, Release.VERSION));
+            links.send(sender, new Status(request, status(), snapshot, Release.VERSION, lastMembership));
         } else if (message instanceof StateRequest) {
             links.send(sender, new OwnState(lastStatus.state()));
-        } else if (message instanceof OwnState(var state) && sender instanceof NodeId node) {
-            peerPoll.heard(node, state);
+        } else if (message instanceof OwnState(var state)) {
+            if (sender instanceof NodeId node) {
+                peerPoll.heard(node, state);
+            }
         } else {
             tell(machine -> machine.receive(sender, message));
         }
@@ -149,8 +177,23 @@ final class NodeDispatcher implements LinkListener {
                 LOG.info("{} is {} at height {}. {}", self, status.state(), status.height(), status.detail());
             }
             lastStatus = status;
+            note(machine.report());
         });
         return lastStatus;
+    }
+
+    private void note(MembershipStatus now) {
+        MembershipStatus last = lastMembership;
+        lastMembership = now;
+        if (now.epoch() != (last == null ? Epoch.FIRST_EPOCH : last.epoch())
+                || now.role() != (last == null ? Role.SEATED : last.role())) {
+            LOG.info(
+                    "{} is in epoch {}, with the role '{}'{}",
+                    self,
+                    now.epoch(),
+                    now.role(),
+                    now.role() == Role.RETIRED ? ". Stop it, delete its data and erase its key" : "");
+        }
     }
 
     /** The machine may still follow its peers in memory, but it signs nothing. */
@@ -164,18 +207,17 @@ final class NodeDispatcher implements LinkListener {
                         "its disk has been busy with one write for " + millis / 1000 + " s");
     }
 
-    private void tell(Consumer<NodeMachine> event) {
+    private void tell(Consumer<NodeMembership> event) {
         RunningMachine current = running;
         if (current != null) {
             current.incarnation().attempt(() -> event.accept(current.machine()));
         }
     }
 
-    /** Of each pair of nodes, the one that genesis lists first dials. */
     private void openLinks() {
         if (!opened) {
             opened = true;
-            links.open(node -> self.compareTo(node) < 0);
+            links.open(_ -> true);
         }
     }
 }

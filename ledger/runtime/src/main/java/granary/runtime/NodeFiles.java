@@ -5,11 +5,13 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Directory;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.verify.Verifier;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.VoteMarkFile;
 import java.io.IOException;
@@ -34,9 +36,31 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
      * signature.
      */
     public NodeIdentity identity() {
-        Epoch epoch = GenesisFile.readAgreed(genesisFile);
+        return identityIn(directory().directory());
+    }
+
+    public NodeIdentity identityIn(Directory directory) {
         Signer signer = signer(keyFile);
-        return new NodeIdentity(holderOf(signer, epoch), signer, new Verifier(epoch, Ed25519.SCHEME));
+        NodeId seat = holderOf(signer, directory);
+        return new NodeIdentity(
+                seat, signer, directory.verifier(), false, Role.of(signer.publicKey(), seat, directory.epoch()));
+    }
+
+    /** Merges the directories that the operator has put beside the genesis file and the key with the one that the node keeps itself. */
+    public DirectorySource directory() {
+        return directoryOf(GenesisFile.readAgreed(genesisFile));
+    }
+
+    /** As {@link #directory}, for a caller that has already read the genesis file. */
+    public DirectorySource directoryOf(Genesis genesis) {
+        return DirectorySource.besideGenesis(genesis, genesisFile)
+                .keptIn(DirectoryFile.beside(keyFile))
+                .keptIn(keptDirectoryFile());
+    }
+
+    /** A node keeps its directory with its vote mark, which is the one place outside its data that it may write to. */
+    public Path keptDirectoryFile() {
+        return markDir.orElse(keyFile.resolveSibling("mark")).resolve(keyFile.getFileName() + ".directory");
     }
 
     /** An orderer's or executor's vote mark is beside its key, and has a folder of its own, so that the key's may be read-only. */
@@ -90,6 +114,17 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
         }
     }
 
+    /** Refuses to start a node that could not keep its directory, since it would halt at the first amendment. */
+    public void requireFolderForDirectory() {
+        Path folder = keptDirectoryFile().toAbsolutePath().resolveSibling("");
+        Path nearest = Files.notExists(folder, LinkOption.NOFOLLOW_LINKS) ? folder.resolveSibling("") : folder;
+        if (Files.isDirectory(nearest) && !Files.isWritable(nearest)) {
+            throw new SetupException(
+                    "a node keeps its directory in " + folder + ", and this one may not write to " + nearest
+                            + ". Make that folder for the node's user, or set 'mark' in node.toml to another on a lasting disk");
+        }
+    }
+
     /** Refuses a mark inside the data folder, where a restore would take it back together with the data. */
     private Path voteMarkOutsideData(NodeId orderer) {
         Path file = voteMarkFile(orderer);
@@ -117,13 +152,20 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
         return Ed25519.SCHEME.signer(KeyFile.read(keyFile));
     }
 
-    public static NodeId holderOf(Signer key, Epoch epoch) {
-        return epoch.nodes().stream()
-                .filter(node -> epoch.seat(node).key().equals(key.publicKey()))
-                .findFirst()
+    public static NodeId holderOf(Signer key, Directory directory) {
+        Epoch epoch = directory.epoch();
+        return directory
+                .seatOf(key.publicKey())
                 .orElseThrow(() -> new SetupException(
-                        "the key is no node's in the network '%s'. Use a node's key, and the genesis that names it"
-                                .formatted(epoch.name())));
+                        epoch.history().stream()
+                                        .anyMatch(earlier -> earlier.terms()
+                                                .seatOf(key.publicKey())
+                                                .isPresent())
+                                ? "the key has retired from the network '%s'. Delete this node's data, and erase its key"
+                                        .formatted(epoch.name())
+                                : ("the key is no node's in the network '%s'. Use a node's key, and the genesis that names it."
+                                                + " A key that came later also needs the file 'directory' beside it")
+                                        .formatted(epoch.name())));
     }
 
     /** Follows the links in as much of the path as exists. */

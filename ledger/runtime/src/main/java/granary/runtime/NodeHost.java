@@ -3,6 +3,8 @@ package granary.runtime;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
+import granary.protocol.membership.Directory;
+import granary.protocol.membership.DiskMembership;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;
@@ -78,6 +80,7 @@ public final class NodeHost implements AutoCloseable {
 
     private NodeHost(
             NodeIdentity identity,
+            DirectorySource directory,
             DataFolder folder,
             ConnectionHook hook,
             Function<DataFolder, BlockingStore> opener,
@@ -89,7 +92,7 @@ public final class NodeHost implements AutoCloseable {
         this.factory = factory;
         this.onFailure = onFailure;
         pools = WorkerPools.forNode(identity.self().layer());
-        dispatcher = new NodeDispatcher(loop, identity, pools, hook, metrics, this::diskWaitMillis);
+        dispatcher = new NodeDispatcher(loop, identity, directory, pools, hook, metrics, this::diskWaitMillis);
     }
 
     /**
@@ -122,6 +125,7 @@ public final class NodeHost implements AutoCloseable {
             Consumer<Throwable> onFailure) {
         return start(
                 identity,
+                DirectorySource.of(Directory.of(identity.verifier())),
                 dataDir,
                 addressInGenesis(identity),
                 ConnectionHook.NONE,
@@ -137,6 +141,7 @@ public final class NodeHost implements AutoCloseable {
 
     static NodeHost start(
             NodeIdentity identity,
+            DirectorySource directory,
             Path dataDir,
             InetSocketAddress address,
             ConnectionHook hook,
@@ -144,7 +149,7 @@ public final class NodeHost implements AutoCloseable {
             BiFunction<Host, Disk, NodeMachine> factory,
             Consumer<Throwable> onFailure) {
         DataFolder folder = hold(dataDir, identity.self());
-        var host = new NodeHost(identity, folder, hook, opener, factory, onFailure);
+        var host = new NodeHost(identity, directory, folder, hook, opener, factory, onFailure);
         try {
             host.checkDiskHeaderWithoutWriting();
             host.dispatcher.links().listen(identity.self(), address);
@@ -215,7 +220,7 @@ public final class NodeHost implements AutoCloseable {
                         folder,
                         identity.self());
             }
-            loop.execute(() -> dispatcher.begin(next, host -> factory.apply(host, opened)));
+            loop.execute(() -> dispatcher.begin(next, opened, host -> factory.apply(host, opened)));
         } catch (DiskFailedException | DiskDamagedException e) {
             onMachineFailed(e);
         }
@@ -254,7 +259,9 @@ public final class NodeHost implements AutoCloseable {
 
     private boolean hasDiskHeader(DiskHeader.Lookup lookup) {
         try {
-            return DiskHeader.isOn(lookup, identity.epoch(), identity.self());
+            boolean isOn = DiskHeader.isOn(lookup, identity.epoch(), identity.self());
+            DiskMembership.requireOwner(lookup, identity);
+            return isOn;
         } catch (IllegalStateException e) {
             throw new SetupException(folder + ": " + e.getMessage(), e);
         }

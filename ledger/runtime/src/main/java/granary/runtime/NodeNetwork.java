@@ -1,6 +1,5 @@
 package granary.runtime;
 
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.port.Network;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A node's {@link Network} port: its links to peers, and local delivery of the messages that it sends to itself. */
-record NodeNetwork(NodeId self, Links links, Consumer<Message> toSelf) implements Network {
+record NodeNetwork(Links links, Consumer<Message> toSelf) implements Network {
     @Override
     public void send(Peer to, Message message) {
         sendToAll(List.of(to), message);
@@ -19,18 +18,22 @@ record NodeNetwork(NodeId self, Links links, Consumer<Message> toSelf) implement
     @Override
     public void sendToAll(Collection<? extends Peer> peers, Message message) {
         links.sendToAll(peers, message);
-        if (peers.contains(self)) {
+        if (peers.contains(self())) {
             toSelf.accept(message);
         }
     }
 
     @Override
     public boolean isConnected(Peer peer) {
-        return self.equals(peer) || links.isConnected(peer);
+        return self().equals(peer) || links.isConnected(peer);
     }
 
     @Override
     public boolean hasRoom(Peer peer) {
-        return self.equals(peer) || links.hasRoom(peer);
+        return self().equals(peer) || links.hasRoom(peer);
+    }
+
+    private Peer self() {
+        return links.roster().self();
     }
 }

@@ -34,15 +34,15 @@ public final class NodeProcess {
 
     private NodeProcess() {}
 
-    public static InetSocketAddress usualOperatorAddress(NodeIdentity identity) {
+    public static InetSocketAddress usualOperatorAddress(int nodePort) {
         return new InetSocketAddress(
-                InetAddress.ofLiteral(OperatorHttpServer.LOOPBACK),
-                OperatorHttpServer.usualPort(identity.epoch().seat(identity.self())));
+                InetAddress.ofLiteral(OperatorHttpServer.LOOPBACK), OperatorHttpServer.usualPort(nodePort));
     }
 
     /** Runs until the process is told to stop. Throws a {@link SetupException} if the node cannot start. */
     public static void run(
             NodeIdentity identity,
+            DirectorySource directory,
             Path dataDir,
             InetSocketAddress address,
             InetSocketAddress operatorAddress,
@@ -54,7 +54,14 @@ public final class NodeProcess {
         NodeHost host;
         try {
             host = NodeHost.start(
-                    identity, dataDir, address, hook, DataFolder::open, factory, cause -> stopAtOnce(self, cause));
+                    identity,
+                    directory,
+                    dataDir,
+                    address,
+                    hook,
+                    DataFolder::open,
+                    factory,
+                    cause -> stopAtOnce(self, cause));
         } catch (UnreadableDataException e) {
             stopAtOnce(self, e);
             return;

@@ -1,14 +1,19 @@
 package granary.runtime;
 
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Directory;
 import granary.protocol.message.ChainMessage.Ancestors;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
@@ -24,7 +29,9 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -48,18 +55,41 @@ public final class OperatorClient implements AutoCloseable {
     private final HostedClient<RequestMachine> requester;
     private final AtomicLong requests = new AtomicLong();
 
-    private record PendingRequest(
-            NodeId node, Message message, CompletableFuture<Message> answer, Class<?> answerKind) {}
+    private record PendingRequest(Peer node, Message message, CompletableFuture<Message> answer, Class<?> answerKind) {}
 
     private OperatorClient(HostedClient<RequestMachine> requester) {
         this.requester = requester;
     }
 
     public static OperatorClient connect(ClientRuntime runtime, Epoch epoch, Signer clientKey) {
-        return new OperatorClient(runtime.host(epoch, clientKey, _ -> true, RequestMachine::new));
+        return connect(runtime, DirectorySource.of(epoch), clientKey);
     }
 
-    public CompletableFuture<Status> status(NodeId node, Duration timeout) {
+    public static OperatorClient connect(ClientRuntime runtime, DirectorySource source, Signer clientKey) {
+        return new OperatorClient(runtime.host(source, clientKey, _ -> true, RequestMachine::new));
+    }
+
+    /** The newest directory that the client has learnt of. Unlike the answers, it has been verified. */
+    public Directory directory() {
+        return requester.directory();
+    }
+
+    /**
+     * Submits an amendment to one node, with its newcomers' addresses. The answer is empty if the amendment is now pending there.
+     * If it has too few signatures, the node remembers it, and adds them to those that other members submit.
+     */
+    public CompletableFuture<Optional<AmendmentRefusal>> submit(
+            Peer node, Amendment amendment, List<SignedAddress> addresses, Duration timeout) {
+        return ask(
+                        node,
+                        request -> new MembershipMessage.Amend(request, amendment, addresses),
+                        MembershipMessage.AmendAnswer.class,
+                        timeout)
+                .thenApply(answer -> Optional.ofNullable(answer.refusal()));
+    }
+
+    /** A newcomer or a leaver may be asked too. */
+    public CompletableFuture<Status> status(Peer node, Duration timeout) {
         return ask(node, StatusRequest::new, Status.class, timeout).thenApply(OperatorClient::withClockLead);
     }
 
@@ -67,7 +97,7 @@ public final class OperatorClient implements AutoCloseable {
         var metrics = new TreeMap<>(told.metrics());
         long nowMillis = System.currentTimeMillis();
         metrics.put(CLOCK_LEAD_METRIC, metrics.getOrDefault(WALL_CLOCK_METRIC, nowMillis) - nowMillis);
-        return new Status(told.request(), told.status(), metrics, told.version());
+        return new Status(told.request(), told.status(), metrics, told.version(), told.membership());
     }
 
     /** Whether the node does not answer because it runs a release that cannot link with this one. */
@@ -111,7 +141,7 @@ public final class OperatorClient implements AutoCloseable {
         requester.close();
     }
 
-    private <A> CompletableFuture<A> ask(NodeId node, LongFunction<Message> message, Class<A> kind, Duration timeout) {
+    private <A> CompletableFuture<A> ask(Peer node, LongFunction<Message> message, Class<A> kind, Duration timeout) {
         long request = requests.incrementAndGet();
         var pending = new PendingRequest(node, message.apply(request), new CompletableFuture<>(), kind);
         requester.post(machine -> machine.ask(request, pending));
@@ -158,6 +188,7 @@ public final class OperatorClient implements AutoCloseable {
                 case Ancestors _ -> answer(sender, blockRequestAt(sender), message);
                 case LastFinal seen -> answer(sender, seen.request(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);
+                case MembershipMessage.AmendAnswer answer -> answer(sender, answer.request(), message);
                 default -> host.network().unwanted(sender);
             }
         }

@@ -13,6 +13,8 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccountsDigest;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
+import granary.protocol.membership.Address;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -25,6 +27,7 @@ import granary.runtime.link.ConnectionHook;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -95,18 +98,36 @@ public final class Loopback implements AutoCloseable {
         return new NodeIdentity(node, key(node), new Verifier(genesis, Ed25519.SCHEME));
     }
 
+    public static Roster rosterOf(Genesis genesis) {
+        return new Roster(DirectorySource.of(genesis).directory(), member(0).publicKey());
+    }
+
     public Node start(NodeId node) {
         return start(node, dataDir(node), DataFolder::open);
     }
 
     public Node start(NodeId node, Path dataDir, Function<DataFolder, BlockingStore> opener) {
+        return start(identity(node), DirectorySource.of(genesis), dataDir, opener);
+    }
+
+    /** One of three ports that genesis gives to no node. */
+    public int sparePort(int index) {
+        return guard.getLocalPort() + 13 + index;
+    }
+
+    /** The node listens at its address in the directory. */
+    public Node start(
+            NodeIdentity identity, DirectorySource source, Path dataDir, Function<DataFolder, BlockingStore> opener) {
+        Address address =
+                source.directory().addressOf(identity.signer().publicKey()).orElseThrow();
         var incarnations = new LinkedBlockingQueue<Probe>();
         var failure = new CompletableFuture<Throwable>();
         BiFunction<Host, Disk, NodeMachine> factory = (host, disk) -> new Probe(host, disk, incarnations::add);
         NodeHost host = NodeHost.start(
-                identity(node),
+                identity,
+                source,
                 dataDir,
-                NodeHost.addressInGenesis(identity(node)),
+                new InetSocketAddress(address.host(), address.port()),
                 ConnectionHook.NONE,
                 opener,
                 factory,
@@ -116,6 +137,10 @@ public final class Loopback implements AutoCloseable {
     }
 
     public Probe client(Genesis believed, Signer key, NodeId dialed) {
+        return client(DirectorySource.of(believed), key, dialed);
+    }
+
+    public Probe client(DirectorySource believed, Signer key, NodeId dialed) {
         var incarnations = new LinkedBlockingQueue<Probe>();
         clients.host(believed, key, dialed::equals, host -> new Probe(host, null, incarnations::add));
         return Probe.next(incarnations);
@@ -128,11 +153,15 @@ public final class Loopback implements AutoCloseable {
         return client;
     }
 
-    public Status status(NodeId node) {
+    public OperatorClient operator() {
         if (operator == null) {
             operator = OperatorClient.connect(clients, genesis, member(1));
         }
-        return operator.status(node, TIMEOUT).join();
+        return operator;
+    }
+
+    public Status status(NodeId node) {
+        return operator().status(node, TIMEOUT).join();
     }
 
     public long metric(NodeId node, String name) {

@@ -80,7 +80,8 @@ public final class ClassCacheTraining {
                 // Nobody attacks a training run, so its executors need no heap in reserve.
                 ProductionNode.machine(identity, config, Long.MAX_VALUE),
                 _ -> Runtime.getRuntime().halt(1));
-        host.serveOperator(NodeProcess.usualOperatorAddress(identity));
+        host.serveOperator(NodeProcess.usualOperatorAddress(
+                identity.genesis().seat(identity.self()).port()));
         return host;
     }
 

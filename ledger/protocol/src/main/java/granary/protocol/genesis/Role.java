@@ -1,5 +1,6 @@
 package granary.protocol.genesis;
 
+import granary.protocol.crypto.PublicKey;
 import java.util.Locale;
 
 /** What a node's key is to the present epoch. A key passes through these roles in order, and never goes back. */
@@ -11,6 +12,17 @@ public enum Role {
     LEAVER,
     /** Nothing depends on it any more, so its data may be deleted, and its key must be erased. */
     RETIRED;
+
+    /** A key that has never had its seat counts as a newcomer's, whether or not an amendment names it. */
+    public static Role of(PublicKey key, NodeId seat, Epoch epoch) {
+        for (long number = epoch.number(); number >= Epoch.FIRST_EPOCH; number--) {
+            if (epoch.at(number).terms().seat(seat).key().equals(key)) {
+                long since = epoch.number() - number;
+                return since == 0 ? SEATED : since == 1 ? LEAVER : RETIRED;
+            }
+        }
+        return NEWCOMER;
+    }
 
     @Override
     public String toString() {

@@ -15,14 +15,10 @@ import java.util.function.Function;
 public final class ClientMembership extends MembershipMachine {
     private final Machine client;
 
-    /** @param builtFor the epoch for which the factory builds the client. It enters the stored directory's once it has started */
+    /** The factory builds the client for the stored directory's epoch. */
     public ClientMembership(
-            Host host,
-            DirectoryHost store,
-            PublicKey clientKey,
-            Epoch builtFor,
-            Function<Host, ? extends Machine> factory) {
-        super(host, store, store.found(), clientKey, builtFor);
+            Host host, DirectoryHost store, PublicKey clientKey, Function<Host, ? extends Machine> factory) {
+        super(host, store, store.found(), clientKey);
         client = factory.apply(host.with(this));
     }
 

@@ -61,17 +61,16 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     private @Nullable Notice sent;
     private Clock.Timer repeat = Clock.Timer.NONE;
 
-    /** @param builtFor the epoch in which the machine inside begins. The directory may be ahead of it */
-    MembershipMachine(Host host, DirectoryHost store, Directory directory, PublicKey ownKey, Epoch builtFor) {
+    MembershipMachine(Host host, DirectoryHost store, Directory directory, PublicKey ownKey) {
         this.host = host;
         this.store = store;
         this.ownKey = ownKey;
         newest = directory;
-        entered = builtFor;
-        roster = new Roster(directory, ownKey, builtFor.number());
+        entered = directory.epoch();
+        roster = new Roster(directory, ownKey);
         server = new DirectoryServer(host);
         fetcher = new DirectoryFetcher(host, roster.self() instanceof ClientId, notices, this::newest, this::learn);
-        confirmations = new EpochConfirmations(host, builtFor);
+        confirmations = new EpochConfirmations(host, entered);
         store.follow(roster);
     }
 

@@ -83,7 +83,7 @@ public final class NodeMembership extends MembershipMachine {
             DirectoryHost store,
             Directory directory,
             BiFunction<NodeIdentity, Host, NodeMachine> factory) {
-        super(host, store, directory, node.signer().publicKey(), directory.epoch());
+        super(host, store, directory, node.signer().publicKey());
         this.disk = disk;
         amendments = new AmendmentPool(host);
         identity = as(node, directory.verifier());
@@ -213,7 +213,7 @@ public final class NodeMembership extends MembershipMachine {
                     "epoch %d runs version %d of the protocol, and needs a release that has it"
                             .formatted(epoch.number(), epoch.version()));
         }
-        return node.in(verifier, Roster.roleOf(node.signer().publicKey(), node.self(), epoch));
+        return node.in(verifier, Role.of(node.signer().publicKey(), node.self(), epoch));
     }
 
     private void assemble() {

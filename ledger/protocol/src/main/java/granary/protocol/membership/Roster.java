@@ -47,17 +47,6 @@ public final class Roster {
         self = nameOf(ownKey);
     }
 
-    /** A key that has never had a seat counts as a newcomer's, whether or not an amendment names it. */
-    public static Role roleOf(PublicKey key, NodeId seat, Epoch epoch) {
-        for (long number = epoch.number(); number >= Epoch.FIRST_EPOCH; number--) {
-            if (epoch.at(number).terms().seat(seat).key().equals(key)) {
-                long since = epoch.number() - number;
-                return since == 0 ? Role.SEATED : since == 1 ? Role.LEAVER : Role.RETIRED;
-            }
-        }
-        return Role.NEWCOMER;
-    }
-
     public Directory directory() {
         return directory;
     }

@@ -38,6 +38,11 @@ public record NodeIdentity(NodeId self, Signer signer, Verifier verifier, boolea
         return new NodeIdentity(self, signer, later, keyIsUnused, laterRole);
     }
 
+    /** Returns this node as it is in that epoch, with the role that its key has there. */
+    public NodeIdentity in(Epoch other) {
+        return in(verifier.in(other), Role.of(signer.publicKey(), self, other));
+    }
+
     public boolean isSeated() {
         return role == Role.SEATED;
     }

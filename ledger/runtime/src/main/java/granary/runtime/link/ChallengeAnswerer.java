@@ -2,9 +2,9 @@ package granary.runtime.link;
 
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
-import granary.protocol.genesis.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -31,16 +31,16 @@ final class ChallengeAnswerer {
     private static final long RETRY_MILLIS = 1000;
 
     /** A process's clients share their answers, as they do their certificate, so one can start while the HSM is away. */
-    private static final Map<Certificate, Map<Peer, LinkProof>> ANSWERED =
+    private static final Map<Certificate, Map<PublicKey, LinkProof>> ANSWERED =
             Collections.synchronizedMap(new WeakHashMap<>());
 
-    private record Asked(Peer node, Channel channel, Hash challenge, Runnable answered) {}
+    private record Asked(PublicKey node, Channel channel, Hash challenge, Runnable answered) {}
 
     private final Links links;
     private final Signer member;
     private final Certificate certificate;
     private final Set<Asked> waiting = new LinkedHashSet<>();
-    private final Map<Peer, LinkProof> lastProofs;
+    private final Map<PublicKey, LinkProof> lastProofs;
     private boolean busy;
 
     ChallengeAnswerer(Links links, Signer member, Certificate certificate) {
@@ -51,7 +51,7 @@ final class ChallengeAnswerer {
     }
 
     /** Returns the handler that reads one connection's challenge, and calls back once the answer has been sent. */
-    ChannelHandler awaitChallenge(Peer node, Channel channel, Runnable answered) {
+    ChannelHandler awaitChallenge(PublicKey node, Channel channel, Runnable answered) {
         Runnable cancelDeadline = Link.abortAfter(channel, Duration.ofMillis(MemberChallenge.ANSWER_MILLIS));
         return new ByteToMessageDecoder() {
             private boolean asked;

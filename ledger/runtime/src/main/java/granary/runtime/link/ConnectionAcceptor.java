@@ -1,7 +1,7 @@
 package granary.runtime.link;
 
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Peer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.io.IOException;
@@ -68,9 +68,9 @@ final class ConnectionAcceptor {
         }
         unproven.put(channel, from.getAddress());
         channel.closeFuture().addListener(_ -> unproven.remove(channel));
-        Consumer<Peer> proved = peer -> {
+        Consumer<PublicKey> proved = key -> {
             unproven.remove(channel);
-            links.admit(peer, channel);
+            links.admit(key, channel, Link.Origin.ACCEPTED);
         };
         Handshake.begin(
                 channel,

@@ -1,7 +1,7 @@
 package granary.runtime.link;
 
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a link to one node open, and reconnects with exponential backoff whenever it is down. A name's addresses are
@@ -27,13 +28,13 @@ import java.util.function.Function;
 final class Dialer {
     private static final long FIRST_WAIT_MILLIS = 50;
     private static final long LONGEST_WAIT_MILLIS = 800;
+    private static final long LONGEST_PATIENT_WAIT_MILLIS = 30_000;
     private static final long HEAD_START_MILLIS = 250;
     /** A link that ends sooner was probably refused, and does not reset the backoff. */
     private static final long SOUND_LINK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Links links;
-    private final NodeId node;
-    private final Seat seat;
+    private final DialTarget target;
     private final Function<String, List<InetAddress>> resolver;
     private final Bootstrap bootstrap;
 
@@ -41,6 +42,7 @@ final class Dialer {
     private final Set<InetAddress> misleading = new HashSet<>();
 
     private long waitMillis = FIRST_WAIT_MILLIS;
+    private boolean stopped;
 
     /** One attempt at each of some addresses, until the first of them connects. */
     private final class Race {
@@ -57,7 +59,8 @@ final class Dialer {
                 return;
             }
             InetAddress address = waiting.removeFirst();
-            ChannelFuture attempt = bootstrap.connect(new InetSocketAddress(address, seat.port()));
+            ChannelFuture attempt = bootstrap.connect(
+                    new InetSocketAddress(address, target.address().port()));
             connecting.add(attempt.channel());
             attempt.addListener(_ -> onEnd(attempt, address));
             if (!waiting.isEmpty()) {
@@ -78,28 +81,41 @@ final class Dialer {
                 startNext();
             } else if (connecting.isEmpty()) {
                 misleading.clear();
-                links.otherReleases().remove(node);
+                if (expected() instanceof NodeId node) {
+                    links.otherReleases().remove(node);
+                }
                 dialLater();
             }
         }
     }
 
     /** @param resolver gives a host's addresses, or none if it has none. It may block for a name */
-    Dialer(Links links, NodeId node, Seat seat, Function<String, List<InetAddress>> resolver) {
+    Dialer(Links links, DialTarget target, Function<String, List<InetAddress>> resolver) {
         this.resolver = resolver;
         this.links = links;
-        this.node = node;
-        this.seat = seat;
+        this.target = target;
         bootstrap = Transport.dialing(links.loop(), _ -> {}).disableResolver();
     }
 
+    /** No further attempt is made. A link that is up stays. */
+    void stop() {
+        stopped = true;
+    }
+
+    boolean hasStopped() {
+        return stopped;
+    }
+
     void dial() {
-        if (NetUtil.isValidIpV4Address(seat.host()) || NetUtil.isValidIpV6Address(seat.host())) {
-            connect(resolver.apply(seat.host()));
+        if (stopped || (target.key() != null && links.hasLastingLinkTo(target.key()))) {
+            dialLater();
+        } else if (NetUtil.isValidIpV4Address(target.address().host())
+                || NetUtil.isValidIpV6Address(target.address().host())) {
+            connect(resolver.apply(target.address().host()));
         } else {
             // Looking up a name blocks.
             Thread.startVirtualThread(() -> {
-                List<InetAddress> addresses = resolver.apply(seat.host());
+                List<InetAddress> addresses = resolver.apply(target.address().host());
                 try {
                     links.loop().execute(() -> connect(addresses));
                 } catch (RejectedExecutionException _) {
@@ -119,9 +135,7 @@ final class Dialer {
 
     private void connect(List<InetAddress> addresses) {
         if (addresses.isEmpty()) {
-            links.warn(
-                    LinkFailure.UNRESOLVED_NAMES,
-                    () -> "no link to " + node + ": the name " + seat.host() + " does not resolve");
+            warn(LinkFailure.UNRESOLVED_NAMES, ": the name " + target.address().host() + " does not resolve");
             dialLater();
             return;
         }
@@ -144,25 +158,42 @@ final class Dialer {
         Handshake.begin(
                 channel,
                 links,
-                links.tls().dialing(node, channel.alloc()),
-                peer -> {
-                    misleading.remove(address);
-                    links.admit(peer, channel);
+                links.tls().dialing(target.key(), channel.alloc()),
+                key -> {
+                    if (target.key() == null || key.equals(target.key())) {
+                        misleading.remove(address);
+                    } else {
+                        complain("a stranger answers there, which may be its successor");
+                    }
+                    links.admit(key, channel, target.originWith(key));
                 },
                 this::complain);
     }
 
     private void complain(String reason) {
-        links.warn(
-                LinkFailure.FAILED_DIALS,
-                () -> "no link to " + node + " at " + seat.host() + ":" + seat.port() + ": " + reason);
+        warn(LinkFailure.FAILED_DIALS, " at " + target.address() + ": " + reason);
+    }
+
+    private void warn(LinkFailure failure, String detail) {
+        if (target.persistence() == DialTarget.Persistence.EAGER) {
+            links.warn(failure, () -> "no link to " + expected() + detail);
+        }
+    }
+
+    private @Nullable Peer expected() {
+        return target.key() == null ? null : links.roster().nameOf(target.key());
     }
 
     private void dialLater() {
-        if (!links.isClosed()) {
+        stopped |= target.persistence() == DialTarget.Persistence.ONCE;
+        if (!links.isClosed() && !stopped) {
             long spreadMillis = ThreadLocalRandom.current().nextLong(waitMillis / 2, waitMillis);
             var _ = links.loop().schedule(this::dial, spreadMillis, TimeUnit.MILLISECONDS);
-            waitMillis = Math.min(2 * waitMillis, LONGEST_WAIT_MILLIS);
+            waitMillis = Math.min(
+                    2 * waitMillis,
+                    target.persistence() == DialTarget.Persistence.EAGER
+                            ? LONGEST_WAIT_MILLIS
+                            : LONGEST_PATIENT_WAIT_MILLIS);
         }
     }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
     private static final byte[] NOTHING = {};
 
-    private final int maxFrameBytes;
     private final PeerQuota quota;
+    private int maxFrameBytes;
     private int lengthBytesRead;
     private int length;
     private byte[] frame = NOTHING;
@@ -22,6 +22,10 @@ final class FrameReader {
     FrameReader(int maxFrameBytes, PeerQuota quota) {
         this.maxFrameBytes = maxFrameBytes;
         this.quota = quota;
+    }
+
+    void setMaxFrameBytes(int bytes) {
+        maxFrameBytes = bytes;
     }
 
     /**

@@ -26,10 +26,10 @@ final class Handshake extends ChannelInboundHandlerAdapter {
 
     private final Links links;
     private final SslHandler ssl;
-    private final Consumer<Peer> proved;
+    private final Consumer<PublicKey> proved;
     private final Consumer<String> failed;
 
-    private Handshake(Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
+    private Handshake(Links links, SslHandler ssl, Consumer<PublicKey> proved, Consumer<String> failed) {
         this.links = links;
         this.ssl = ssl;
         this.proved = proved;
@@ -37,7 +37,8 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     /** If the other end merely closes the connection, or is of another release, neither callback is called. */
-    static void begin(Channel channel, Links links, SslHandler ssl, Consumer<Peer> proved, Consumer<String> failed) {
+    static void begin(
+            Channel channel, Links links, SslHandler ssl, Consumer<PublicKey> proved, Consumer<String> failed) {
         Transport.tune(channel);
         links.hook().opened(channel);
         channel.pipeline().addLast(new UnprovenInputLimit(), ssl, new Handshake(links, ssl, proved, failed));
@@ -61,16 +62,17 @@ final class Handshake extends ChannelInboundHandlerAdapter {
     }
 
     private void finish(ChannelHandlerContext context) {
-        Peer peer;
+        PublicKey key;
         Certificate shown;
         try {
-            peer = links.tls().peerOf(ssl);
+            key = links.tls().keyOf(ssl);
             shown = ssl.engine().getSession().getPeerCertificates()[0];
         } catch (IOException | CertificateException e) {
             failed.accept(printable(String.valueOf(e.getMessage())));
             turnAway(context);
             return;
         }
+        Peer peer = links.roster().nameOf(key);
         if (!links.tls().isAgreed(ssl)) {
             links.foundOtherRelease(peer);
             turnAway(context);
@@ -80,13 +82,13 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         Runnable admit = () -> {
             channel.pipeline().remove(UnprovenInputLimit.class);
             channel.config().setAutoRead(true);
-            proved.accept(peer);
+            proved.accept(key);
         };
         ChallengeAnswerer answerer = links.answerer();
         if (peer instanceof ClientId client) {
-            context.pipeline().addBefore(context.name(), null, challenge(client, shown, admit));
+            context.pipeline().addBefore(context.name(), null, challenge(client, key, shown, admit));
         } else if (answerer != null) {
-            context.pipeline().addBefore(context.name(), null, answerer.awaitChallenge(peer, channel, admit));
+            context.pipeline().addBefore(context.name(), null, answerer.awaitChallenge(key, channel, admit));
         } else {
             admit.run();
         }
@@ -99,9 +101,9 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         var _ = context.executor().schedule(() -> Link.abort(context.channel()), lingerMillis, TimeUnit.MILLISECONDS);
     }
 
-    private MemberChallenge challenge(ClientId client, Certificate shown, Runnable admit) {
+    private MemberChallenge challenge(ClientId client, PublicKey key, Certificate shown, Runnable admit) {
         Epoch epoch = links.epoch();
-        PublicKey key = epoch.members().get(client.member()).clientKey();
+
         List<Hash> accepted = links.challenges().at(System.currentTimeMillis());
         return new MemberChallenge(
                 accepted.getFirst(),

@@ -1,6 +1,7 @@
 package granary.runtime.link;
 
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -18,20 +19,44 @@ import java.util.concurrent.TimeUnit;
  * waits and its socket is not read. That backpressure keeps a flood in the sender's own queue.
  */
 final class Link extends ChannelInboundHandlerAdapter {
+    /** How a connection came about. */
+    enum Origin {
+        ACCEPTED,
+        /** This end dialed it, as the one that keeps this link up. */
+        DIALED,
+        /** This end dialed it only because the other, which should have, has not. */
+        INTRODUCTION,
+        /** This end dialed an address without knowing who would answer. Anybody there could be relaying it, so it is kept only briefly. */
+        CHANCE
+    }
+
     private final Links links;
-    private final Peer peer;
+    private final PublicKey key;
+    private final Origin origin;
+    private final long openedNanos = System.nanoTime();
     private final Channel channel;
     private final PeerQuota quota;
     private final LinkScheduler turns;
     private final FrameReader reader;
     private final SendQueue sendQueue;
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
+    private Peer peer;
     private boolean resting;
     private boolean closed;
 
-    Link(Links links, Peer peer, Channel channel, PeerQuota quota, LinkScheduler turns, int maxFrameBytes) {
+    Link(
+            Links links,
+            PublicKey key,
+            Peer peer,
+            Origin origin,
+            Channel channel,
+            PeerQuota quota,
+            LinkScheduler turns,
+            int maxFrameBytes) {
         this.links = links;
+        this.key = key;
         this.peer = peer;
+        this.origin = origin;
         this.channel = channel;
         this.quota = quota;
         this.turns = turns;
@@ -55,6 +80,27 @@ final class Link extends ChannelInboundHandlerAdapter {
 
     Peer peer() {
         return peer;
+    }
+
+    PublicKey key() {
+        return key;
+    }
+
+    Origin origin() {
+        return origin;
+    }
+
+    Duration age() {
+        return Duration.ofNanos(System.nanoTime() - openedNanos);
+    }
+
+    void rename(Peer name, int maxFrameBytes) {
+        peer = name;
+        reader.setMaxFrameBytes(maxFrameBytes);
+    }
+
+    void closeAfter(Duration delay) {
+        var _ = abortAfter(channel, delay);
     }
 
     PeerQuota quota() {

@@ -1,24 +1,31 @@
 package granary.runtime.link;
 
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Address;
+import granary.protocol.membership.Directory;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.Message;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Network;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verifier;
 import granary.protocol.wire.Direction.End;
+import granary.protocol.wire.LinkRule;
 import granary.protocol.wire.Wire;
 import granary.runtime.monitor.ThrottledLog;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -42,8 +49,13 @@ public final class Links implements Network {
     private static final ClassValue<String> SENT_BYTES_OF_KIND = namedByKind("sent_bytes.");
     private static final ClassValue<String> RECEIVED_BYTES_OF_KIND = namedByKind("received_bytes.");
 
+    /** How long a link is kept that is only good for fetching a directory: an outsider's, or one that was made by chance. */
+    private static final long BRIEF_LINK_MILLIS = 30_000;
+
+    /** How long an outsider's link is left unread after each frame. */
+    private static final long OUTSIDER_REST_MILLIS = 100;
+
     private final EventLoop loop;
-    private final Epoch epoch;
     private final Tls tls;
     private final @Nullable ChallengeAnswerer answerer;
     private final DailyChallenges challenges;
@@ -57,9 +69,11 @@ public final class Links implements Network {
     private final InboundMemoryLimit memoryLimit;
     private final LinkScheduler memberTurns;
     private final LinkScheduler holderTurns;
-    private final InboundPolicy admission;
+    private final PeerQuota outsiderQuota;
     private final UnwantedInput unwantedInput = new UnwantedInput();
     private final OtherReleases otherReleases = new OtherReleases();
+    private volatile Roster roster;
+    private @Nullable DialPlan dialPlan;
     private @Nullable ConnectionAcceptor acceptor;
     private int receivingBytes;
     private long clientConnections;
@@ -75,17 +89,16 @@ public final class Links implements Network {
             Monitor monitor,
             LinkListener listener) {
         this.loop = loop;
-        this.epoch = epoch;
+        roster = new Roster(Directory.of(new Verifier(epoch, Ed25519.SCHEME)), signer.publicKey());
         this.hook = hook;
         this.monitor = monitor;
         this.listener = listener;
-        admission = InboundPolicy.of(epoch, signer.publicKey());
-        tls = new Tls(epoch, signer, handshakes);
-        boolean isMember =
-                epoch.members().stream().anyMatch(member -> member.clientKey().equals(signer.publicKey()));
-        answerer = isMember ? new ChallengeAnswerer(this, signer, tls.certificate()) : null;
+
+        tls = new Tls(this::roster, signer, handshakes);
+        answerer = roster.self() instanceof ClientId ? new ChallengeAnswerer(this, signer, tls.certificate()) : null;
         challenges = new DailyChallenges(epoch, signer);
         memoryLimit = new InboundMemoryLimit(() -> loop.execute(this::makeRoomIfDue));
+        outsiderQuota = new PeerQuota(memoryLimit::grew);
         memberTurns = LinkScheduler.ordinary(loop);
         holderTurns = LinkScheduler.keepingUp(loop, epoch.storage().size());
     }
@@ -98,13 +111,44 @@ public final class Links implements Network {
         acceptor = new ConnectionAcceptor(this, self, address);
     }
 
-    public void open(Predicate<NodeId> dialed) {
+    /** Begins to accept connections, and to keep links to the wanted seats' nodes, newcomers and leavers. */
+    public void open(Predicate<NodeId> wanted) {
+        open(wanted, List.of());
+    }
+
+    /** Does as the other form, and also tries these addresses while too few of the nodes that it knows can be reached. */
+    public void open(Predicate<NodeId> wanted, List<Address> contacts) {
         if (acceptor != null) {
             acceptor.open();
         }
-        epoch.nodes().stream()
-                .filter(dialed)
-                .forEach(node -> new Dialer(this, node, epoch.seat(node), Dialer::lookUp).dial());
+        dialPlan = new DialPlan(this, wanted, contacts);
+        dialPlan.start();
+    }
+
+    /** Renames the open links, and dials what is new. The listener is not called from here. */
+    public void follow(Roster next) {
+        Roster last = roster;
+        roster = next;
+        if (next.directory().equals(last.directory())) {
+            return;
+        }
+        List<Link> open = List.copyOf(links.values());
+        links.clear();
+        for (Link link : open) {
+            Peer name = next.renamed(link.peer(), last);
+            boolean hasLeft = name instanceof Outsider && !name.equals(link.peer());
+            link.rename(name, new LinkRule(name, next.self()).maxFrameBytes());
+            links.put(name, link);
+            if (hasLeft) {
+                keepBriefly(link);
+            } else if (isVoid(link, last)) {
+                loop.execute(link::close);
+            }
+        }
+        tls.forgetAllBut(next.directory().nodes().keySet());
+        if (dialPlan != null) {
+            dialPlan.follow();
+        }
     }
 
     /**
@@ -136,8 +180,8 @@ public final class Links implements Network {
         long sentBytes = 0;
         for (Peer peer : peers) {
             Link link = links.get(peer);
-            if (link != null) {
-                frame = frame == null ? Wire.encode(message) : frame;
+            if (link != null && new LinkRule(roster.self(), peer).permits(message)) {
+                frame = frame == null ? Wire.encode(message, roster.epochNumber()) : frame;
                 sentBytes += enqueue(link.sendQueue(), frame, message) ? Integer.BYTES + frame.length : 0;
             }
         }
@@ -162,7 +206,7 @@ public final class Links implements Network {
     @Override
     public void unwanted(Peer sender) {
         Link link = links.get(sender);
-        if (link != null && admission.self() == End.MEMBER) {
+        if (link != null && roster.self() instanceof ClientId && !(sender instanceof Outsider)) {
             unwantedInput.charge(sender, receivingBytes);
             link.rest(unwantedInput.restMillis(sender));
         }
@@ -170,12 +214,16 @@ public final class Links implements Network {
 
     /** The nodes whose links are up. */
     public Set<NodeId> nodes() {
-        return epoch.nodes().stream().filter(links::containsKey).collect(Collectors.toSet());
+        return epoch().nodes().stream().filter(links::containsKey).collect(Collectors.toSet());
     }
 
-    /** Counts the links to nodes and to clients alike. */
-    public int count() {
-        return links.size();
+    public int clients() {
+        return (int) links.keySet().stream().filter(ClientId.class::isInstance).count();
+    }
+
+    /** Any thread may call this method. */
+    public Roster roster() {
+        return roster;
     }
 
     public OtherReleases otherReleases() {
@@ -200,8 +248,13 @@ public final class Links implements Network {
         return challenges;
     }
 
-    public Epoch epoch() {
-        return epoch;
+    Epoch epoch() {
+        return roster.directory().epoch();
+    }
+
+    boolean hasLastingLinkTo(PublicKey node) {
+        Link link = links.get(roster.nameOf(node));
+        return link != null && link.origin() != Link.Origin.CHANCE;
     }
 
     /** Returns null for a node, which is not challenged. Its key is a file, so whoever can have it sign has the key itself. */
@@ -230,37 +283,40 @@ public final class Links implements Network {
         warn(LinkFailure.OTHER_RELEASES, () -> peer + " runs " + OtherReleases.IN_WORDS);
     }
 
-    void admit(Peer proven, Channel channel) {
+    void admit(PublicKey proven, Channel channel, Link.Origin origin) {
         if (closed || !channel.isActive()) {
             Link.abort(channel);
-            return;
-        }
-        switch (proven) {
-            case NodeId node -> admitNode(node, channel);
-            case ClientId client -> admitClient(client.member(), channel);
-            case Guest _, Outsider _ -> Link.abort(channel);
+        } else if (roster.nameOf(proven) instanceof ClientId client) {
+            admitClient(proven, client.member(), channel);
+        } else {
+            admitNode(proven, channel, origin);
         }
     }
 
     void received(Peer sender, byte[] frame) {
         receivingBytes = frame.length;
-        Message message;
+        if (sender instanceof Outsider && links.get(sender) instanceof Link link) {
+            link.rest(OUTSIDER_REST_MILLIS);
+        }
+        var rule = new LinkRule(sender, roster.self());
+        Wire.Tagged sent;
         try {
-            message = Wire.decode(frame, admission.from(sender))
-                    .map(Wire.Tagged::message)
-                    .orElse(null);
+            sent = Wire.decode(frame, rule.direction()).orElse(null);
         } catch (MalformedException e) {
-            monitor.blame(sender, Fault.MALFORMED);
-            unwanted(sender);
+            refuse(rule, Fault.MALFORMED);
             return;
         }
-        if (message == null) {
-            monitor.blame(sender, Fault.UNEXPECTED_MESSAGE);
-            unwanted(sender);
+        if (sent == null) {
+            refuse(rule, Fault.UNEXPECTED_MESSAGE);
             return;
         }
-        monitor.count(RECEIVED_BYTES_OF_KIND.get(message.getClass()), Integer.BYTES + frame.length);
-        listener.received(sender, message);
+        monitor.count(RECEIVED_BYTES_OF_KIND.get(sent.message().getClass()), Integer.BYTES + frame.length);
+        if (rule.admits(sent, roster.epochNumber())) {
+            listener.received(sender, sent.message());
+        } else {
+            monitor.count("messages_of_other_epochs", 1);
+            unwanted(sender);
+        }
     }
 
     void closed(Link link) {
@@ -269,21 +325,65 @@ public final class Links implements Network {
         listener.disconnected(link.peer());
     }
 
-    /** A node that dials again has given up on its old connection, though we may not have noticed its end. */
-    private void admitNode(NodeId node, Channel channel) {
-        otherReleases.remove(node);
-        Link old = links.get(node);
-        if (old != null) {
-            old.close();
+    private void refuse(LinkRule rule, Fault fault) {
+        if (rule.blamesSender()) {
+            monitor.blame(rule.from(), fault);
         }
-        add(node, channel, new PeerQuota(memoryLimit::grew));
+        unwanted(rule.from());
     }
 
-    private void admitClient(int member, Channel channel) {
+    /** Whether a member's key has been taken from it, or a node has moved away from the address that was dialed. */
+    private boolean isVoid(Link link, Roster last) {
+        return link.peer() instanceof ClientId
+                ? !roster.knows(link.key())
+                : link.origin() == Link.Origin.DIALED
+                        && !roster.directory()
+                                .addressOf(link.key())
+                                .equals(last.directory().addressOf(link.key()));
+    }
+
+    private static void keepBriefly(Link link) {
+        link.closeAfter(Duration.ofMillis(BRIEF_LINK_MILLIS));
+    }
+
+    /**
+     * A node that dials again has given up on its old connection, though we may not have noticed its end. But if both ends have
+     * just dialed, both keep the connection of the one whose duty that is.
+     */
+    private static boolean replaces(Link.Origin origin, Link old) {
+        return switch (origin) {
+            case DIALED -> true;
+            case ACCEPTED -> old.origin() != Link.Origin.DIALED || old.age().toMillis() > Tls.HANDSHAKE_MILLIS;
+            case INTRODUCTION -> old.origin() == Link.Origin.CHANCE;
+            case CHANCE -> false;
+        };
+    }
+
+    /** All the retired keys that dial this node share one quota. */
+    private void admitNode(PublicKey key, Channel channel, Link.Origin origin) {
+        Peer peer = roster.nameOf(key);
+        if (peer instanceof NodeId node) {
+            otherReleases.remove(node);
+        }
+        Link old = links.get(peer);
+        if (old != null && replaces(origin, old)) {
+            old.close();
+        }
+        PeerQuota quota = peer instanceof Outsider && origin == Link.Origin.ACCEPTED
+                ? outsiderQuota
+                : new PeerQuota(memoryLimit::grew);
+        if (links.containsKey(peer) || !quota.hasRoomForConnection()) {
+            Link.abort(channel);
+        } else {
+            add(key, peer, origin, channel, quota);
+        }
+    }
+
+    private void admitClient(PublicKey key, int member, Channel channel) {
         PeerQuota quota = memberQuotas.computeIfAbsent(member, _ -> new PeerQuota(memoryLimit::grew));
         var client = new ClientId(member, ++clientConnections);
         if (quota.hasRoomForConnection()) {
-            add(client, channel, quota);
+            add(key, client, Link.Origin.ACCEPTED, channel, quota);
         } else {
             warn(
                     LinkFailure.REFUSED_CLIENTS,
@@ -292,8 +392,19 @@ public final class Links implements Network {
         }
     }
 
-    private void add(Peer peer, Channel channel, PeerQuota quota) {
-        var link = new Link(this, peer, channel, quota, turnsOf(peer), admission.maxFrameBytes(peer));
+    private void add(PublicKey key, Peer peer, Link.Origin origin, Channel channel, PeerQuota quota) {
+        var link = new Link(
+                this,
+                key,
+                peer,
+                origin,
+                channel,
+                quota,
+                turnsOf(peer),
+                new LinkRule(peer, roster.self()).maxFrameBytes());
+        if (peer instanceof Outsider || origin == Link.Origin.CHANCE) {
+            keepBriefly(link);
+        }
         channel.pipeline().replace(Handshake.class, "link", link);
         links.put(peer, link);
         link.rest(unwantedInput.restMillis(peer));
@@ -306,10 +417,10 @@ public final class Links implements Network {
      * orderer the storage nodes share one, or a burst of their acknowledgements would delay every step of a view.
      */
     private LinkScheduler turnsOf(Peer peer) {
-        if (!(peer instanceof NodeId)) {
+        if (peer instanceof ClientId || peer instanceof Outsider) {
             return memberTurns;
         }
-        return admission.self() == End.ORDERER && End.of(peer) == End.HOLDER
+        return End.of(roster.self()) == End.ORDERER && End.of(peer) == End.HOLDER
                 ? holderTurns
                 : LinkScheduler.ordinary(loop);
     }

@@ -1,9 +1,9 @@
 package granary.runtime.link;
 
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Roster;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
@@ -23,14 +23,18 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 
 /** Sets up mutual TLS 1.3 for one key in one network, with BoringSSL where it loads and the JDK's TLS elsewhere. */
 final class Tls {
-    private static final long HANDSHAKE_MILLIS = 20_000;
+    static final long HANDSHAKE_MILLIS = 20_000;
 
     /**
      * Raise this when a release cannot work with the last one's nodes or clients. The protocol's version is in the
@@ -38,7 +42,7 @@ final class Tls {
      */
     private static final int REVISION = 2;
 
-    private final Map<NodeId, SslContext> dialing = new HashMap<>();
+    private final Map<Optional<PublicKey>, SslContext> dialing = new HashMap<>();
     private final LinkKey own;
     private final KeyManagerFactory keys;
     private final SslContext listening;
@@ -46,9 +50,10 @@ final class Tls {
     private final String protocol;
     private final Executor handshakes;
 
-    Tls(Epoch epoch, Signer signer, Executor handshakes) {
+    Tls(Supplier<Roster> roster, Signer signer, Executor handshakes) {
+        Epoch epoch = roster.get().directory().epoch();
         this.handshakes = handshakes;
-        pinned = new PinnedKeys(epoch);
+        pinned = new PinnedKeys(roster);
         protocol = protocolOf(epoch);
         try {
             own = LinkKey.vouchedForBy(signer, epoch.network());
@@ -78,11 +83,16 @@ final class Tls {
         return own.certificate();
     }
 
-    /** Returns a handler that completes a handshake with this node and no other. */
-    SslHandler dialing(NodeId node, ByteBufAllocator buffers) {
+    /** Returns a handler that completes a handshake with no known node but this one, or with any if it is null. */
+    SslHandler dialing(@Nullable PublicKey node, ByteBufAllocator buffers) {
         SslContext context = dialing.computeIfAbsent(
-                node, _ -> finish(SslContextBuilder.forClient().keyManager(keys), pinned.only(node)));
+                Optional.ofNullable(node),
+                _ -> finish(SslContextBuilder.forClient().keyManager(keys), pinned.only(node)));
         return handler(context, buffers);
+    }
+
+    void forgetAllBut(Set<PublicKey> nodes) {
+        dialing.keySet().removeIf(key -> key.isPresent() && !nodes.contains(key.get()));
     }
 
     SslHandler listening(ByteBufAllocator buffers) {
@@ -96,8 +106,8 @@ final class Tls {
         return handler;
     }
 
-    /** Returns the peer that the finished handshake authenticated. */
-    Peer peerOf(SslHandler handler) throws SSLPeerUnverifiedException, CertificateException {
+    /** Returns the key that the finished handshake authenticated. */
+    PublicKey keyOf(SslHandler handler) throws SSLPeerUnverifiedException, CertificateException {
         return pinned.ownerOf(handler.engine().getSession().getPeerCertificates());
     }
 

@@ -4,9 +4,12 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
 import granary.runtime.metrics.ObservedNode.Connections;
+import granary.runtime.monitor.Release;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,12 +36,13 @@ final class MetricsPage {
 
     private MetricsPage(ObservedNode node) {
         this.node = node;
-        epoch = node.identity().epoch();
+        epoch = node.epoch();
     }
 
     static String of(ObservedNode node, MetricDefinitions catalogue, Findings findings) {
         var scrape = new MetricsPage(node);
         scrape.readiness(findings);
+        node.lastMembership().ifPresent(scrape::membership);
         scrape.thresholds();
         findings.peerStatuses().ifPresent(scrape::peerStatuses);
         findings.connections().ifPresent(scrape::connections);
@@ -79,8 +83,32 @@ final class MetricsPage {
                 .sample(status.intactHeight().orElse(-1));
     }
 
+    private void membership(MembershipStatus status) {
+        page.gauge("granary_epoch", "The epoch that it is in.").sample(status.epoch());
+        page.gauge("granary_protocol_version", "The version of the protocol's rules in its epoch.")
+                .sample(status.version());
+        page.gauge("granary_key_info", "Its public key, and the release that it runs.")
+                .sample(1, "key", status.key().toString(), "release", Release.VERSION);
+        page.gauge("granary_role", "1 for the role that its key has.");
+        for (Role role : Role.values()) {
+            page.sample(role == status.role() ? 1 : 0, "role", role.toString());
+        }
+        page.gauge("granary_complete", "1 if it is seated, and holds all that came before its epoch.")
+                .sample(status.complete() ? 1 : 0);
+        page.gauge("granary_amendment_pending", "1 while an amendment has enough signatures, and is not yet enacted.")
+                .sample(status.amendments().stream()
+                        .filter(MembershipStatus.KnownAmendment::pending)
+                        .count());
+        byLayer(
+                "granary_awaited_nodes",
+                "Nodes of the pending charter whose ready signatures it lacks.",
+                committee -> status.awaited().stream()
+                        .filter(seat -> seat.layer() == committee.layer())
+                        .count());
+    }
+
     private void thresholds() {
-        byLayer("granary_layer_nodes", "The nodes that each layer has in genesis.", Committee::size);
+        byLayer("granary_layer_nodes", "The nodes that each layer has in the present epoch.", Committee::size);
         byLayer(
                 "granary_layer_quorum_nodes",
                 "With fewer working nodes than this, the layer stops.",

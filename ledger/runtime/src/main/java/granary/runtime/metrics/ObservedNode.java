@@ -1,11 +1,14 @@
 package granary.runtime.metrics;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.NodeIdentity;
 import granary.runtime.monitor.MetricsRegistry;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +25,12 @@ public interface ObservedNode {
     record Connections(Set<NodeId> nodes, int clients, long unsentBytes) {}
 
     NodeIdentity identity();
+
+    /** The epoch that the node is in now. */
+    Epoch epoch();
+
+    /** Returns what the event loop last read, once the machine has run. */
+    Optional<MembershipStatus> lastMembership();
 
     MetricsRegistry metrics();
 

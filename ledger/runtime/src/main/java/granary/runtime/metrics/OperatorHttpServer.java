@@ -47,7 +47,11 @@ public final class OperatorHttpServer implements AutoCloseable {
     }
 
     public static int usualPort(Seat seat) {
-        return seat.port() + USUAL_OFFSET <= 0xffff ? seat.port() + USUAL_OFFSET : seat.port() - USUAL_OFFSET;
+        return usualPort(seat.port());
+    }
+
+    public static int usualPort(int nodePort) {
+        return nodePort + USUAL_OFFSET <= 0xffff ? nodePort + USUAL_OFFSET : nodePort - USUAL_OFFSET;
     }
 
     /** Returns at once. A port that is taken is tried again, since the ledger needs the node more than its metrics. */

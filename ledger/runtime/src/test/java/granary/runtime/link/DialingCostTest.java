@@ -2,12 +2,13 @@ package granary.runtime.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.genesis.NodeId;
+import granary.protocol.crypto.PublicKey;
 import granary.runtime.Loopback;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.ReferenceCountUtil;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** Each node that is dialled has a TLS context of its own, which is made on the main thread. */
@@ -16,12 +17,14 @@ class DialingCostTest extends LinksFixture {
 
     @Test
     void aClientOfAFullNetworkPreparesItsLinksInAMoment() {
-        var tls = new Tls(net.genesis, Loopback.member(0), Runnable::run);
+        var tls = new Tls(() -> Loopback.rosterOf(net.genesis), Loopback.member(0), Runnable::run);
         ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
         long beforeNanos = clocks.getCurrentThreadCpuTime();
 
         for (int node = 0; node < NODES; node++) {
-            ReferenceCountUtil.release(tls.dialing(NodeId.storage(node), PooledByteBufAllocator.DEFAULT)
+            ReferenceCountUtil.release(tls.dialing(
+                            PublicKey.of(Arrays.copyOf(new byte[] {(byte) node}, PublicKey.BYTES)),
+                            PooledByteBufAllocator.DEFAULT)
                     .engine());
         }
 

@@ -215,7 +215,7 @@ class LinkCredentialTest extends LinksFixture {
     void aLongCertificateIsRefusedBeforeItIsParsed() {
         Certificate[] chain = {new LazyX509Certificate(new byte[1025])};
 
-        assertThatThrownBy(() -> new PinnedKeys(net.genesis).ownerOf(chain))
+        assertThatThrownBy(() -> new PinnedKeys(() -> Loopback.rosterOf(net.genesis)).ownerOf(chain))
                 .isInstanceOf(CertificateException.class)
                 .hasMessageContaining("too long");
     }
@@ -235,7 +235,7 @@ class LinkCredentialTest extends LinksFixture {
 
     private static boolean accepts(Genesis genesis, LinkKey key) {
         try {
-            new PinnedKeys(genesis).ownerOf(new Certificate[] {key.certificate()});
+            new PinnedKeys(() -> Loopback.rosterOf(genesis)).ownerOf(new Certificate[] {key.certificate()});
             return true;
         } catch (CertificateException _) {
             return false;

@@ -75,7 +75,7 @@ abstract class LinksFixture {
         var built = SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .keyManager(key.secret(), key.certificate())
-                .trustManager(new PinnedKeys(net.genesis))
+                .trustManager(new PinnedKeys(() -> Loopback.rosterOf(net.genesis)))
                 .build();
         SSLContext context = ((JdkSslContext) built).context();
         var socket = (SSLSocket) context.getSocketFactory().createSocket(net.socketTo(STORE), null, 0, true);

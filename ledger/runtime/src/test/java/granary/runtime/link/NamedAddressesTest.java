@@ -4,6 +4,8 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.membership.Address;
 import granary.runtime.Loopback;
 import granary.runtime.Probe;
 import granary.runtime.monitor.MetricsRegistry;
@@ -65,7 +67,9 @@ class NamedAddressesTest extends LinksFixture {
     private Probe dial(List<InetAddress> addresses) {
         Probe client = net.client(net.genesis, Loopback.member(0), NodeId.execution(3));
         var links = (Links) client.host.network();
-        client.run(() -> new Dialer(links, STORE, net.genesis.seat(STORE), _ -> addresses).dial());
+        Seat seat = net.genesis.seat(STORE);
+        var target = new DialTarget(seat.key(), new Address(seat.host(), seat.port()), DialTarget.Persistence.EAGER);
+        client.run(() -> new Dialer(links, target, _ -> addresses).dial());
         return client;
     }
 }

@@ -27,9 +27,10 @@ public final class ByzantineNode implements NodeMachine {
             Supplier<AdversaryPlan> plots,
             AttackIntensity intensity,
             Function<Host, NodeMachine> honest) {
-        role = identity.role();
+        NodeIdentity present = identity.in(host.membership().epoch());
+        role = present.role();
         Supplier<AdversaryPlan> onceSeated = () -> role == Role.NEWCOMER ? AdversaryPlan.NONE : plots.get();
-        chain = new ByzantineInterceptor<>(AdversaryIdentity.of(identity), host, onceSeated, intensity, honest);
+        chain = new ByzantineInterceptor<>(AdversaryIdentity.of(present), host, onceSeated, intensity, honest);
     }
 
     @Override

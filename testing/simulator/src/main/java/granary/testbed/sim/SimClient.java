@@ -43,7 +43,7 @@ public final class SimClient<M extends Machine> extends SimProcess {
 
     @Override
     Machine createMachine(SimIncarnation incarnation, Host host) {
-        return new ClientMembership(host, incarnation, key(), given.epoch(), inner -> {
+        return new ClientMembership(host, incarnation, key(), inner -> {
             machine = program.apply(inner);
             return machine;
         });

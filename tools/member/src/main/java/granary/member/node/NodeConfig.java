@@ -13,7 +13,7 @@ import org.tomlj.Toml;
 /**
  * A node's configuration, as read from its TOML file.
  *
- * @param listen empty for the node's address in genesis
+ * @param listen empty for the address at which its peers dial it
  * @param metrics where it serves metrics and health checks; empty for the usual place on loopback
  * @param sharedMachine whether other nodes run beside it, so that it should use less memory and compile less
  * @param indexing whether an executor keeps the index behind statements and feeds
@@ -57,8 +57,13 @@ public record NodeConfig(
 
         var genesis = genesisFile.flatMap(settings.checking(GENESIS, GenesisFile::readAgreed));
         var signer = keyFile.flatMap(settings.checking(KEY, NodeFiles::signer));
-        var _ = genesis.flatMap(
-                network -> signer.flatMap(settings.checking(KEY, key -> NodeFiles.holderOf(key, network))));
+        var _ = genesis.flatMap(network -> signer.flatMap(settings.checking(
+                KEY,
+                key -> NodeFiles.holderOf(
+                        key,
+                        new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElse(file), markDir)
+                                .directoryOf(network)
+                                .directory()))));
         var _ = dataDir.flatMap(settings.checking(DATA, NodeConfig::requireFolder));
         settings.requireNoMistakes();
         return new NodeConfig(

@@ -6,6 +6,7 @@ import granary.execution.HeapRequirement;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.OtherProtocolException;
+import granary.protocol.membership.Address;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
@@ -13,6 +14,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
+import granary.runtime.DirectorySource;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
 import granary.runtime.disk.VoteMarkFile;
@@ -54,14 +56,20 @@ public final class ProductionNode {
             throws InterruptedException {
         try {
             NodeConfig config = NodeConfig.read(configFile);
-            NodeIdentity identity = config.files().identity();
-            HostAndPort listen =
-                    config.listen().orElse(HostAndPort.of(identity.genesis().seat(identity.self())));
+            DirectorySource directory = config.files().directory();
+            NodeIdentity identity = config.files().identityIn(directory.directory());
+            Address own = directory
+                    .directory()
+                    .addressOf(identity.signer().publicKey())
+                    .orElseThrow(() -> new SetupException("the directory has no address for " + identity.self()
+                            + ". Sign one with: granary node move"));
+            HostAndPort listen = config.listen().orElse(new HostAndPort(own.host(), own.port()));
             InetSocketAddress metrics = config.metrics()
                     .map(HostAndPort::resolve)
-                    .orElseGet(() -> NodeProcess.usualOperatorAddress(identity));
+                    .orElseGet(() -> NodeProcess.usualOperatorAddress(own.port()));
             NodeProcess.run(
                     identity,
+                    directory,
                     config.files().dataDir(),
                     listen.resolve(),
                     metrics,
@@ -88,23 +96,30 @@ public final class ProductionNode {
                 note.requireFitToStart(mark);
                 yield (host, disk) -> {
                     note.requireFitToResume(mark, DiskHeader.isOn(disk, identity.genesis(), identity.self()));
-                    return new OrderingNode(identity, host, mark.beside(disk, host.workers()));
+                    return new OrderingNode(
+                            identity.in(host.membership().epoch()), host, mark.beside(disk, host.workers()));
                 };
             }
             case STORAGE -> {
+                config.files().requireFolderForDirectory();
                 var unused = new AtomicBoolean(isStartedByMakerOfKey());
-                yield (host, disk) -> new StorageNode(identity.withKeyUnused(unused.getAndSet(false)), host, disk);
+                yield (host, disk) -> new StorageNode(
+                        identity.in(host.membership().epoch()).withKeyUnused(unused.getAndSet(false)), host, disk);
             }
             case EXECUTION -> {
                 OpeningAccounts accounts = AccountsFile.readBeside(
                         identity.genesis(), config.files().genesisFile());
-                HeapRequirement needed = HeapRequirement.of(identity.genesis(), accounts);
+                HeapRequirement needed = HeapRequirement.of(identity.epoch(), accounts);
                 requireHeap(needed, heapBytes);
                 var tuning = ExecutionTuning.STANDARD.with(config.indexing());
                 VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
                 config.files().requireFolderForVoteMark(identity.self());
-                yield (host, disk) ->
-                        new ExecutionNode(identity, host, mark.beside(disk, host.workers()), accounts, tuning);
+                yield (host, disk) -> new ExecutionNode(
+                        identity.in(host.membership().epoch()),
+                        host,
+                        mark.beside(disk, host.workers()),
+                        accounts,
+                        tuning);
             }
         };
     }

@@ -1,0 +1,72 @@
+package granary.runtime;
+
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.membership.Directory;
+import granary.protocol.membership.DirectoryHost;
+import granary.protocol.membership.Roster;
+import granary.runtime.disk.DiskFailedException;
+import granary.runtime.link.Links;
+import granary.runtime.monitor.ThrottledLog;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the directory of one node or client over all its incarnations, and gives each its {@link DirectoryHost}. */
+final class DirectoryStore {
+    private static final ThrottledLog LOG = new ThrottledLog(LoggerFactory.getLogger(DirectoryStore.class));
+
+    private final Optional<Path> file;
+    private final Links links;
+    private volatile Directory stored;
+
+    DirectoryStore(DirectorySource source, PublicKey ownKey, Links links) {
+        this.links = links;
+        file = source.file();
+        stored = source.directory();
+        links.follow(new Roster(source.directory(), ownKey));
+    }
+
+    DirectoryHost openFor(Incarnation incarnation) {
+        return new DirectoryHost() {
+            @Override
+            public Directory found() {
+                return stored;
+            }
+
+            /** A change of epoch waits for this, so it does not queue behind other tasks. */
+            @Override
+            public void save(Directory directory, Runnable durable) {
+                Thread.ofPlatform().daemon().name("directory").start(() -> saveFor(incarnation, directory, durable));
+            }
+
+            @Override
+            public void follow(Roster roster) {
+                links.follow(roster);
+            }
+        };
+    }
+
+    /** An incarnation that has ended must not put an older directory over its successor's. */
+    private synchronized void saveFor(Incarnation incarnation, Directory directory, Runnable durable) {
+        incarnation.attempt(() -> {
+            file.ifPresent(path -> write(path, directory));
+            stored = directory;
+            incarnation.execute(durable);
+        });
+    }
+
+    /** A node halts until it can write, since its fence rests on the file. A client would merely have to fetch it again. */
+    private void write(Path path, Directory directory) {
+        try {
+            DirectoryFile.write(path, directory);
+        } catch (SetupException e) {
+            if (!(links.roster().self() instanceof ClientId)) {
+                throw new DiskFailedException(String.valueOf(e.getMessage()), e);
+            }
+            LOG.warn(
+                    "directory",
+                    () -> e.getMessage() + ". What this client learns of the network is lost when it stops");
+        }
+    }
+}
