@@ -108,7 +108,8 @@ final class Tls {
 
     /** Returns the key that the finished handshake authenticated. */
     PublicKey keyOf(SslHandler handler) throws SSLPeerUnverifiedException, CertificateException {
-        return pinned.ownerOf(handler.engine().getSession().getPeerCertificates());
+        PinnedKeys trusted = handler.engine().getUseClientMode() ? pinned.only(null) : pinned;
+        return trusted.ownerOf(handler.engine().getSession().getPeerCertificates());
     }
 
     /** Whether both ends named the same link. A peer whose certificate is for this network can differ only in its release. */
