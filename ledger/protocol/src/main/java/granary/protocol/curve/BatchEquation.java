@@ -15,7 +15,10 @@ import java.util.Objects;
  */
 public final class BatchEquation {
     /** Longer batches are checked in parts: they would be no cheaper, and would fall out of the processor's cache. */
-    private static final int MAX_EQUATIONS = 2048;
+    private static final int MAX_EQUATIONS = 2560;
+
+    /** A shorter batch uses no {@link RootHints}, so a process that checks only votes and seals never makes their table. */
+    private static final int LEAST_HINTED_KEYS = 128;
 
     private static final KnownPoint MINUS_BASE = Objects.requireNonNull(KnownPoint.of(Curve.negated(Curve.BASE)));
 
@@ -64,12 +67,22 @@ public final class BatchEquation {
     private boolean balances(KnownKeys known) {
         Terms terms = workspace.terms();
         terms.add(MINUS_BASE, baseWeight.reduced());
-        for (KeyShare share : shares) {
+        boolean usesHints = shares.size() >= LEAST_HINTED_KEYS;
+        // The hints are looked for in a loop of their own, so that its cache misses overlap.
+        var hasHint = new boolean[shares.size()];
+        for (int i = 0; usesHints && i < hasHint.length; i++) {
+            hasHint[i] = RootHints.has(shares.get(i).key());
+        }
+        for (int i = 0; i < hasHint.length; i++) {
+            KeyShare share = shares.get(i);
+            Weight weight = share.weight().reduced();
             KnownPoint point = known.find(share.key());
-            if (point == null) {
-                terms.add(share.key(), share.weight().reduced());
+            if (point != null) {
+                terms.add(point, weight);
+            } else if (usesHints) {
+                terms.addKey(share.key(), hasHint[i], weight);
             } else {
-                terms.add(point, share.weight().reduced());
+                terms.add(share.key(), weight);
             }
         }
         return workspace.vanishes();

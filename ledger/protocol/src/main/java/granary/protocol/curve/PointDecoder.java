@@ -21,6 +21,27 @@ final class PointDecoder {
      * @param encodings one for each lane, in the first 32 bytes of its array
      */
     boolean decode(Points target, byte[][] encodings) {
+        begin(target, encodings);
+        boolean onCurve = rootOfRatio(target.x);
+        finish(target, encodings);
+        return onCurve;
+    }
+
+    /** Gives the same as {@link #decode}, and far sooner if the {@link RootHints} of all the lanes are right. */
+    boolean decodeFromHints(Points target, byte[][] encodings) {
+        begin(target, encodings);
+        for (int lane = 0; lane < LANES; lane++) {
+            RootHints.load(encodings[lane], target.x, lane);
+        }
+        Field.unpack(target.x);
+        if (!correctToRoot(target.x)) {
+            return decode(target, encodings);
+        }
+        finish(target, encodings);
+        return true;
+    }
+
+    private void begin(Points target, byte[][] encodings) {
         target.clear();
         for (int lane = 0; lane < LANES; lane++) {
             VectorLane.write(target.y, lane, encodings[lane]);
@@ -29,9 +50,9 @@ final class PointDecoder {
         multiply(v, u, Curve.D);
         addAndSubtract(spare, u, u, Curve.ONE);
         addAndSubtract(v, spare, v, Curve.ONE);
-        if (!rootOfRatio(target.x)) {
-            return false;
-        }
+    }
+
+    private void finish(Points target, byte[][] encodings) {
         addAndSubtract(u, spare, Curve.ZERO, target.x);
         for (int lane = 0; lane < LANES; lane++) {
             if (VectorLane.isOdd(target.x, lane) != encodings[lane][31] < 0) {
@@ -39,7 +60,6 @@ final class PointDecoder {
             }
         }
         multiply(target.t, target.x, target.y);
-        return true;
     }
 
     /** If u/v has a root, then u (uv)^((p-5)/8) is a root of either u/v or -u/v. */
@@ -47,6 +67,11 @@ final class PointDecoder {
         multiply(spare, u, v);
         powers.nearRoot(power, spare);
         multiply(x, power, u);
+        return correctToRoot(x);
+    }
+
+    /** Turns each root of -u/v into one of u/v. Returns false if a lane has a root of neither. */
+    private boolean correctToRoot(long[] x) {
         multiply(spare, x, Curve.ROOT_OF_MINUS_ONE);
         multiply(power, x, x);
         multiply(power, power, v);

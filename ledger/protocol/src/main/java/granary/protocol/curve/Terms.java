@@ -3,6 +3,7 @@ package granary.protocol.curve;
 import static granary.protocol.curve.Field.LANES;
 
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 
 /**
  * The points of a multi-scalar multiplication, each with its weight. Encoded points are buffered until every vector
@@ -18,9 +19,9 @@ final class Terms {
     private final PointDecoder decoder = new PointDecoder();
     private final Points points = new Points();
     private final Addends addends = new Addends();
-    private final byte[][] waiting = new byte[LANES][];
-    private final int[] waitingTerms = new int[LANES];
-    private int waitingCount;
+    private final Waiting plain = new Waiting(decoder::decode, false);
+    private final Waiting newKeys = new Waiting(decoder::decode, true);
+    private final Waiting hintedKeys = new Waiting(decoder::decodeFromHints, true);
     private boolean onCurve;
 
     /**
@@ -35,20 +36,22 @@ final class Terms {
     }
 
     void clear() {
+        plain.count = 0;
+        newKeys.count = 0;
+        hintedKeys.count = 0;
         weights.clear();
         weights.add(Weight.of(0, 0));
-        waitingCount = 0;
         onCurve = true;
     }
 
     /** The sum is cheapest if the short weights come first. */
     void add(byte[] encoding, Weight weight) {
-        waiting[waitingCount] = encoding;
-        waitingTerms[waitingCount++] = weights.count();
-        weights.add(weight);
-        if (waitingCount == LANES) {
-            decodeWaiting();
-        }
+        plain.add(encoding, weight);
+    }
+
+    /** Adds a point that is likely to come again in another sum. */
+    void addKey(byte[] encoding, boolean hasHint, Weight weight) {
+        (hasHint ? hintedKeys : newKeys).add(encoding, weight);
     }
 
     void add(KnownPoint point, Weight weight) {
@@ -59,10 +62,9 @@ final class Terms {
 
     /** Returns whether every point is on the curve. If not, the terms must not be used. */
     boolean finish() {
-        if (waitingCount > 0) {
-            Arrays.fill(waiting, waitingCount, LANES, waiting[0]);
-            decodeWaiting();
-        }
+        plain.decode();
+        newKeys.decode();
+        hintedKeys.decode();
         return onCurve;
     }
 
@@ -74,12 +76,42 @@ final class Terms {
         return table;
     }
 
-    private void decodeWaiting() {
-        onCurve = onCurve && decoder.decode(points, waiting);
-        addends.set(points);
-        for (int lane = 0; lane < waitingCount; lane++) {
-            addends.save(lane, table, waitingTerms[lane]);
+    /** Encoded points that are all to be decoded in one way. */
+    private final class Waiting {
+        private final BiPredicate<Points, byte[][]> decoding;
+        private final boolean leavesHints;
+        private final byte[][] encodings = new byte[LANES][];
+        private final int[] terms = new int[LANES];
+        private int count;
+
+        Waiting(BiPredicate<Points, byte[][]> decoding, boolean leavesHints) {
+            this.decoding = decoding;
+            this.leavesHints = leavesHints;
         }
-        waitingCount = 0;
+
+        void add(byte[] encoding, Weight weight) {
+            encodings[count] = encoding;
+            terms[count++] = weights.count();
+            weights.add(weight);
+            if (count == LANES) {
+                decode();
+            }
+        }
+
+        void decode() {
+            if (count == 0) {
+                return;
+            }
+            Arrays.fill(encodings, count, LANES, encodings[0]);
+            onCurve = onCurve && decoding.test(points, encodings);
+            addends.set(points);
+            for (int lane = 0; lane < count; lane++) {
+                addends.save(lane, table, terms[lane]);
+                if (leavesHints && onCurve) {
+                    RootHints.save(encodings[lane], points.x, lane);
+                }
+            }
+            count = 0;
+        }
     }
 }

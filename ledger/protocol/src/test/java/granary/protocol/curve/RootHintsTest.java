@@ -1,0 +1,68 @@
+package granary.protocol.curve;
+
+import static granary.protocol.curve.Field.LANES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RootHintsTest {
+    private final Random random = new Random(3);
+    private final PointDecoder decoder = new PointDecoder();
+
+    @Test
+    void noHintChangesWhatAnEncodingDecodesTo() {
+        int onCurve = 0;
+        for (int round = 0; round < 100; round++) {
+            var encodings = new byte[LANES][];
+            Arrays.fill(encodings, Curve.BASE);
+            int lane = random.nextInt(LANES);
+            encodings[lane] = new byte[32];
+            random.nextBytes(encodings[lane]);
+            var expected = new Points();
+            boolean verdict = decoder.decode(expected, encodings);
+            onCurve += verdict ? 1 : 0;
+            for (long[] hint : hintsFor(expected.x)) {
+                hintAtTheBase();
+                RootHints.save(encodings[lane], hint, lane);
+                var found = new Points();
+
+                assertThat(RootHints.has(encodings[lane])).isTrue();
+                assertThat(decoder.decodeFromHints(found, encodings)).isEqualTo(verdict);
+                assertThat(!verdict || (areEqual(found.x, expected.x) && areEqual(found.t, expected.t)))
+                        .isTrue();
+            }
+        }
+        assertThat(onCurve).isBetween(30, 70);
+    }
+
+    /** Returns the root times each fourth root of one, and two numbers that are no root. */
+    private List<long[]> hintsFor(long[] root) {
+        var hints = new ArrayList<>(List.of(Field.zero(), VectorLane.constant(new BigInteger(255, random)), root));
+        while (hints.size() < 6) {
+            long[] turned = Field.zero();
+            Field.multiply(turned, hints.getLast(), Curve.ROOT_OF_MINUS_ONE);
+            hints.add(turned);
+        }
+        return hints;
+    }
+
+    private void hintAtTheBase() {
+        var encodings = new byte[LANES][];
+        Arrays.fill(encodings, Curve.BASE);
+        var base = new Points();
+        assertThat(decoder.decode(base, encodings)).isTrue();
+        RootHints.save(Curve.BASE, base.x, 0);
+    }
+
+    private static boolean areEqual(long[] a, long[] b) {
+        long[] difference = Field.zero();
+        Field.addAndSubtract(Field.zero(), difference, a, b);
+        return IntStream.range(0, LANES).allMatch(lane -> VectorLane.isZero(difference, lane));
+    }
+}
