@@ -66,6 +66,10 @@ public final class JvmOptions {
             "-XX:Tier4CompileThreshold=1000",
             "-XX:Tier4BackEdgeThreshold=15000");
 
+    /** These halve the time that an executor's compiler takes, and its code is no slower. See journal/flat-ledger.md. */
+    private static final List<String> MODEST_INLINING_FLAGS =
+            List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100");
+
     /**
      * In an executor, the objects that survive two collections are ids and results, which stay for minutes and should
      * not be copied again. Regions are large enough for a whole batch to be an ordinary young object.
@@ -91,7 +95,9 @@ public final class JvmOptions {
     public List<String> onSharedMachine(Layer layer, Genesis genesis) {
         var flags = new ArrayList<>(sharedMemoryFlags(layer, genesis));
         flags.add("-XX:CICompilerCount=2");
-        if (layer != Layer.EXECUTION) {
+        if (layer == Layer.EXECUTION) {
+            flags.addAll(MODEST_INLINING_FLAGS);
+        } else {
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
         }
