@@ -18,7 +18,7 @@ public record PackedTransactions(int count, Bytes packed) {
      * Packed transactions usually take the batch's length divided by this. Small ones make the array grow, and large
      * ones leave some of it unused until it is trimmed.
      */
-    private static final int USUAL_SHRINKAGE = 4;
+    private static final int USUAL_SHRINKAGE = 2;
 
     public static PackedTransactions of(List<Transaction> transactions) {
         return transactions.stream().collect(packing(0));

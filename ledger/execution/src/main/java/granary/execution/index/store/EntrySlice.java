@@ -43,7 +43,7 @@ public record EntrySlice(long height, int number, MerklePath path, PackedEntries
                         && path.proves(tree.root(), number, countIn(block), block.entriesRoot())
                         && entries.count() == Math.min(MAX_ENTRIES, block.entries() - number * MAX_ENTRIES),
                 "the entries are not those of the block");
-        return StoredSlice.of(height, number, new StoredSlice.Hashes(path, tree.level(PAGE_LEVEL)), entries);
+        return StoredSlice.of(height, number, new StoredSlice.Hashes(path, tree.level(PAGE_LEVEL)), entries, 0);
     }
 
     @Override

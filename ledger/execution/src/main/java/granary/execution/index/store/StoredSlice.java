@@ -47,19 +47,17 @@ public final class StoredSlice {
         var hashes = new Hashes(
                 block.pathFrom(EntrySlice.LEVEL, number),
                 roots.subList(number * EntrySlice.PAGES, Math.min(roots.size(), (number + 1) * EntrySlice.PAGES)));
-        int end = Math.min(block.count(), first + EntrySlice.MAX_ENTRIES);
-        boolean whole = end - first == block.count();
-        return of(
-                height, number, hashes, whole ? block.packed() : block.packed().range(first, end));
+        return of(height, number, hashes, block.packed(), first);
     }
 
-    static StoredSlice of(long height, int number, Hashes hashes, PackedEntries entries) {
-        int count = entries.count();
+    /** The slice's entries begin with the one at index {@code first}. */
+    static StoredSlice of(long height, int number, Hashes hashes, PackedEntries entries, int first) {
+        int count = Math.min(EntrySlice.MAX_ENTRIES, entries.count() - first);
         var slice = new StoredSlice(height, number, count);
         slice.writes.put(IndexTable.SLICE.key(height, number), hashes.encode());
         var codec = new PageCodec();
         var runs = new TreeMap<Integer, FeedRun.Builder>();
-        var entry = new EntryView(ByteBuffer.wrap(entries.bytes().array()), 0);
+        var entry = new EntryView(ByteBuffer.wrap(entries.bytes().array()), entries.start(first));
         for (int index = 0; index < count; index++, entry = entry.next()) {
             int inBlock = number * EntrySlice.MAX_ENTRIES + index;
             if (index % EntrySlice.PAGE_ENTRIES == 0) {

@@ -39,6 +39,11 @@ public final class PackedEntries {
         return starts.length - 1;
     }
 
+    /** Where an entry starts in the {@link #bytes}. */
+    public int start(int index) {
+        return starts[index];
+    }
+
     public Entry get(int index) {
         return Entry.read(from(index, 0));
     }
