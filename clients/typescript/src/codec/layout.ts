@@ -2,8 +2,9 @@
  * Fixed layouts, as in docs/formats.md. Each is declared once and both reads and writes, so the two cannot drift apart.
  * Reading believes no length, and writing never truncates: both throw MalformedError instead.
  */
-import { wellFormed } from '../errors.ts';
-import { fromHex, fromUtf8, type Hex, toHex, toUtf8 } from './bytes.ts';
+import { MalformedError, wellFormed } from '../errors.ts';
+import { fromUtf8, type Hex, toUtf8 } from './bytes.ts';
+import { Input, Output } from './cursor.ts';
 
 export interface Layout<T> {
   read(input: Input): T;
@@ -11,24 +12,6 @@ export interface Layout<T> {
 }
 
 export type ValueOf<L> = L extends Layout<infer T> ? T : never;
-
-type Output = Uint8Array[];
-
-class Input {
-  #position = 0;
-
-  constructor(private readonly bytes: Uint8Array) {}
-
-  get remaining(): number {
-    return this.bytes.length - this.#position;
-  }
-
-  take(length: number): Uint8Array {
-    wellFormed(length >= 0 && length <= this.remaining, 'the bytes end too early');
-    this.#position += length;
-    return this.bytes.subarray(this.#position - length, this.#position);
-  }
-}
 
 export function decode<T>(layout: Layout<T>, bytes: Uint8Array): T {
   const input = new Input(bytes);
@@ -38,15 +21,10 @@ export function decode<T>(layout: Layout<T>, bytes: Uint8Array): T {
 }
 
 export function encode<T>(layout: Layout<T>, value: NoInfer<T>): Uint8Array {
-  const parts: Output = [];
-  layout.write(value, parts);
-  const bytes = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
-  let offset = 0;
-  for (const part of parts) {
-    bytes.set(part, offset);
-    offset += part.length;
-  }
-  return bytes;
+  return Output.lend(
+    (output) => layout.write(value, output),
+    (written) => written.slice(),
+  );
 }
 
 /** The same bytes, seen as another type. */
@@ -68,41 +46,62 @@ export function checked<T>(layout: Layout<T>, rule: (value: T) => boolean, compl
 
 /** Exactly this many bytes. */
 export function fixed(length: number): Layout<Hex> {
+  const complaint = `a value is not ${2 * length} hex digits`;
   return {
-    read: (input) => toHex(input.take(length)),
+    read: (input) => input.hex(length),
     write(value, output) {
-      wellFormed(value.length === 2 * length, `a value is not ${2 * length} hex digits`);
-      output.push(fromHex(value));
+      wellFormed(value.length === 2 * length, complaint);
+      output.hex(value);
     },
   };
 }
 
-function integer(length: number, wrap: (bits: number, value: bigint) => bigint): Layout<bigint> {
-  const bits = 8 * length;
-  return converted(
-    fixed(length),
-    (digits) => wrap(bits, BigInt(`0x${digits}`)),
-    (value) => {
-      wellFormed(typeof value === 'bigint', `${value} is not a bigint`);
-      wellFormed(wrap(bits, value) === value, `${value} does not fit in ${bits} bits`);
-      return BigInt.asUintN(bits, value)
-        .toString(16)
-        .padStart(2 * length, '0');
+const NOT_WHOLE = 'a number is not whole, or is beyond 2^53';
+
+/** A signed number of several words of 32 bits. */
+function long(words: number): Layout<bigint> {
+  const bits = 32 * words;
+  return {
+    read(input) {
+      let value = 0n;
+      for (let word = 0; word < words; word++) value = (value << 32n) | BigInt(input.unsigned(4));
+      return BigInt.asIntN(bits, value);
     },
-  );
+    write(value, output) {
+      if (typeof value !== 'bigint') throw new MalformedError(`${value} is not a bigint`);
+      if (BigInt.asIntN(bits, value) !== value) throw doesNotFit(value, bits);
+      for (let shift = BigInt(bits - 32); shift >= 0n; shift -= 32n)
+        output.integer(Number(BigInt.asUintN(32, value >> shift)), 4);
+    },
+  };
+}
+
+function short(length: number, wrap: (value: number) => number): Layout<number> {
+  return {
+    read: (input) => wrap(input.unsigned(length)),
+    write(value, output) {
+      wellFormed(Number.isSafeInteger(value), NOT_WHOLE);
+      if (wrap(value) !== value) throw doesNotFit(value, 8 * length);
+      output.integer(value, length);
+    },
+  };
+}
+
+function doesNotFit(value: bigint | number, bits: number): MalformedError {
+  return new MalformedError(`${value} does not fit in ${bits} bits`);
 }
 
 function asNumber(layout: Layout<bigint>): Layout<number> {
-  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, 'a number is not whole, or is beyond 2^53');
+  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, NOT_WHOLE);
 }
 
-export const u8 = asNumber(integer(1, BigInt.asUintN));
-export const u16 = asNumber(integer(2, BigInt.asUintN));
-export const i32 = asNumber(integer(4, BigInt.asIntN));
+export const u8 = short(1, (value) => value & 0xff);
+export const u16 = short(2, (value) => value & 0xffff);
+export const i32 = short(4, (value) => value | 0);
 /** Amounts, accounts, and anything else that a transaction's author may choose freely. */
-export const i64 = integer(8, BigInt.asIntN);
+export const i64 = long(2);
 /** A sum of amounts. */
-export const i128 = integer(16, BigInt.asIntN);
+export const i128 = long(4);
 /** An `i64` that the ledger counts out itself, such as a height or a time, and that so stays far below 2^53. */
 export const count = asNumber(i64);
 
@@ -118,7 +117,7 @@ export const signature = fixed(64);
 
 export function bytes(length: Layout<number>): Layout<Uint8Array> {
   return {
-    read: (input) => Uint8Array.from(input.take(length.read(input))),
+    read: (input) => new Uint8Array(input.take(length.read(input))),
     write(value, output) {
       length.write(value.length, output);
       output.push(value);
@@ -140,7 +139,9 @@ export function list<T>(length: Layout<number>, item: Layout<T>): Layout<readonl
     read(input) {
       const size = length.read(input);
       wellFormed(size >= 0 && size <= input.remaining, 'the bytes end too early');
-      return Array.from({ length: size }, () => item.read(input));
+      const values: T[] = [];
+      while (values.length < size) values.push(item.read(input));
+      return values;
     },
     write(values, output) {
       length.write(values.length, output);
@@ -178,7 +179,11 @@ export function optional<T>(item: Layout<T>): Layout<T | undefined> {
 export function struct<T extends object>(fields: { [K in keyof T]: Layout<T[K]> }): Layout<Readonly<T>> {
   const names = Object.keys(fields) as (keyof T)[];
   return {
-    read: (input) => Object.fromEntries(names.map((name) => [name, fields[name].read(input)])) as T,
+    read(input) {
+      const value = {} as T;
+      for (const name of names) value[name] = fields[name].read(input);
+      return value;
+    },
     write(value, output) {
       for (const name of names) fields[name].write(value[name], output);
     },

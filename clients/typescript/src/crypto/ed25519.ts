@@ -1,8 +1,17 @@
-import { ed25519 } from '@noble/curves/ed25519.js';
+import { ED25519_TORSION_SUBGROUP, ed25519 } from '@noble/curves/ed25519.js';
+import { abytes, bytesToNumberLE } from '@noble/curves/utils.js';
+import { base64urlnopad } from '@scure/base';
 import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
 import { wellFormed } from '../errors.ts';
+import { nodeCrypto } from '../platform.ts';
 
 const BYTES = 32;
+const REMEMBERED_SIGNATURES = 4096;
+const Y_MASK = 2n ** 255n - 1n;
+const SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
+
+/** Many answers share one seal, and many transactions one signature. Each item is key, message and signature. */
+const knownValid = new Set<string>();
 
 /** Whoever holds a private key. It may answer later, so that the key can live in WebCrypto or in hardware. */
 export interface Signer {
@@ -13,18 +22,57 @@ export interface Signer {
 export function signerFromSeed(seed: Uint8Array): Signer {
   wellFormed(seed.length === BYTES, `an Ed25519 seed has ${BYTES} bytes, not ${seed.length}`);
   const secret = Uint8Array.from(seed);
-  return { publicKey: toHex(ed25519.getPublicKey(secret)), sign: (message) => ed25519.sign(message, secret) };
+  const key = ed25519.getPublicKey(secret);
+  const publicKey = toHex(key);
+  const native = nodeCrypto?.createPrivateKey({
+    format: 'jwk',
+    key: { ...jwkOf(key), d: base64urlnopad.encode(secret) },
+  });
+  const sign = (message: Uint8Array) => {
+    const signature = new Uint8Array(
+      (native && nodeCrypto?.sign(null, message, native)) ?? ed25519.sign(message, secret),
+    );
+    remember(claimOf(publicKey, message, toHex(signature)));
+    return signature;
+  };
+  return { publicKey, sign };
 }
 
 /**
  * The ledger's one signature rule: S, A and R are canonical, neither A nor R has small order, and the cofactored
- * equation holds. The library's strict mode is all of that but the order of R. WebCrypto leaves out the cofactor, and so
- * would refuse signatures that the ledger accepts.
+ * equation holds. Node leaves out the cofactor. That is stricter, so what it accepts is valid, and what it refuses is
+ * checked again by the portable library.
  */
 export function verifySignature(publicKey: Hex, message: Uint8Array, signature: Hex): boolean {
-  const bytes = fromHex(signature);
-  return (
-    ed25519.verify(bytes, message, fromHex(publicKey), { zip215: false }) &&
-    !ed25519.Point.fromBytes(bytes.subarray(0, BYTES)).isSmallOrder()
-  );
+  const claim = claimOf(publicKey, message, signature);
+  if (knownValid.has(claim)) return true;
+  const key = abytes(fromHex(publicKey), BYTES);
+  const bytes = abytes(fromHex(signature), 2 * BYTES);
+  const valid =
+    isAcceptablePoint(key) &&
+    isAcceptablePoint(bytes.subarray(0, BYTES)) &&
+    bytesToNumberLE(bytes.subarray(BYTES)) < ed25519.Point.Fn.ORDER &&
+    (nodeCrypto?.verify(null, message, { format: 'jwk', key: jwkOf(key) }, bytes) ||
+      ed25519.verify(bytes, message, key, { zip215: false }));
+  if (valid) remember(claim);
+  return valid;
+}
+
+/** The only points whose sign can be encoded wrongly are of small order, so y says all. */
+function isAcceptablePoint(encoded: Uint8Array): boolean {
+  const y = bytesToNumberLE(encoded) & Y_MASK;
+  return y < ed25519.Point.Fp.ORDER && !SMALL_ORDER_YS.includes(y);
+}
+
+function jwkOf(publicKey: Uint8Array) {
+  return { kty: 'OKP', crv: 'Ed25519', x: base64urlnopad.encode(publicKey) };
+}
+
+function claimOf(publicKey: Hex, message: Uint8Array, signature: Hex): string {
+  return `${publicKey} ${toHex(message)} ${signature}`;
+}
+
+function remember(claim: string): void {
+  if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
+  knownValid.add(claim);
 }

@@ -36,6 +36,7 @@ export interface ClientOptions {
   readonly token?: string;
   /** Keeps the floor across restarts. Without one it lasts as long as the client. */
   readonly floor?: FloorStore;
+  /** Carries every request, such as through a proxy. Without it Node uses its `http`, which is several times faster. */
   readonly fetch?: typeof fetch;
   /** Unix milliseconds, by which a seal is judged too old. */
   readonly now?: () => number;
@@ -62,10 +63,8 @@ export class GranaryClient {
   readonly #scales = new Map<bigint, number>();
 
   constructor(options: ClientOptions) {
-    const send = options.fetch ?? fetch;
     this.genesis = options.genesis;
-    // A browser's fetch refuses to be called as a method of anything else.
-    this.#link = new Link(options.gateway, (url, init) => send(url, init), options.token);
+    this.#link = new Link(options.gateway, options.fetch, options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
   }

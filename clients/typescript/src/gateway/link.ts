@@ -1,6 +1,7 @@
 import { fromBase64 } from '../codec/bytes.ts';
 import { isObject } from '../codec/json.ts';
 import { GatewayLiedError, isVerdict, NoAnswerError, type Problem, wellFormed } from '../errors.ts';
+import { overFetch, type Transport, usualTransport } from './transport.ts';
 
 /** Parsed, a hostile reply takes many times its length. The longest true one is a page of a feed, of a few MiB. */
 const MAX_REPLY_BYTES = 16 * 2 ** 20;
@@ -29,20 +30,18 @@ export interface Question<T> {
 /** HTTP to one gateway. A query is answered only by a response that carries a proof. */
 export class Link {
   readonly #base: string;
+  readonly #transport: Transport;
   readonly #authorization: Record<string, string>;
 
-  constructor(
-    gateway: string | URL,
-    private readonly send: typeof fetch,
-    token?: string,
-  ) {
+  constructor(gateway: string | URL, send?: typeof fetch, token?: string) {
     this.#authorization = token === undefined ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#transport = send ? overFetch(send) : usualTransport(new URL(gateway));
     this.#base = new URL(gateway).href.replace(/\/$/, '');
   }
 
   /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
   async ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
-    let last = new NoAnswerError('it did not reply');
+    let last: NoAnswerError | undefined;
     for (let pauseMillis = FIRST_PAUSE_MILLIS; !deadline.aborted; pauseMillis *= 2) {
       try {
         return await this.#askOnce(question, deadline);
@@ -54,7 +53,10 @@ export class Link {
       }
       await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
     }
-    throw new NoAnswerError(`the gateway proved nothing about ${question.about}: ${last.message}`, last.problem);
+    throw new NoAnswerError(
+      `the gateway proved nothing about ${question.about}: ${last?.message ?? 'it did not reply'}`,
+      last?.problem,
+    );
   }
 
   async #askOnce<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
@@ -72,11 +74,11 @@ export class Link {
     const headers = { ...own, ...this.#authorization };
     const request =
       body === undefined
-        ? { headers }
-        : { method: 'POST', body, headers: { ...headers, 'Content-Type': 'application/json' } };
+        ? ({ method: 'GET', headers } as const)
+        : ({ method: 'POST', body, headers: { ...headers, 'Content-Type': 'application/json' } } as const);
     try {
-      const response = await this.send(this.#base + path, { ...request, signal, cache: 'no-store', redirect: 'error' });
-      return { status: response.status, reply: fieldsOf(await boundedText(response, maxBytes)) };
+      const { status, text } = await this.#transport({ ...request, url: this.#base + path, maxBytes, signal });
+      return { status, reply: fieldsOf(text) };
     } catch (error) {
       const { message, cause } = error as Error;
       throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
@@ -94,18 +96,6 @@ export function proofIn(reply: Reply, name = 'proof'): Uint8Array | undefined {
 
 function isWorthRetrying(problem: Problem | undefined): boolean {
   return problem === undefined || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
-}
-
-async function boundedText(response: Response, maxBytes: number): Promise<string> {
-  let bytes = 0;
-  const bounded = new TransformStream<Uint8Array, Uint8Array>({
-    transform(chunk, controller) {
-      bytes += chunk.length;
-      if (bytes > maxBytes) throw new Error('the reply is too long');
-      controller.enqueue(chunk);
-    },
-  });
-  return new Response(response.body?.pipeThrough(bounded)).text();
 }
 
 /** What is not a JSON object, such as a proxy's error page, has no fields. */

@@ -125,7 +125,7 @@ export class Transaction {
 
   private constructor(encoded: Uint8Array) {
     wellFormed(encoded.length <= MAX_BYTES, `a transaction has at most ${MAX_BYTES} bytes`);
-    this.#bytes = Uint8Array.from(encoded);
+    this.#bytes = new Uint8Array(encoded);
     ({ body: this.body, authorisations: this.authorisations } = decode(Signed, encoded));
     this.key = keyOf(this.body);
   }
@@ -140,7 +140,7 @@ export class Transaction {
 
   /** Store these before sending them: after a crash, only the same bytes are safe to send. */
   get bytes(): Uint8Array {
-    return Uint8Array.from(this.#bytes);
+    return this.#bytes.slice();
   }
 
   /** Throws ProofError unless it is for this network and every signer has signed it. */

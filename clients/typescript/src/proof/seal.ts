@@ -1,12 +1,9 @@
-import { toHex } from '../codec/bytes.ts';
 import { checked, count, hash, i32, i64, list, oneOf, signature, struct, u16, type ValueOf } from '../codec/layout.ts';
 import { verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { Path, rootFrom } from '../crypto/merkle.ts';
 import { holds } from '../errors.ts';
 import type { Committee, Genesis } from '../ledger/genesis.ts';
-
-const REMEMBERED_SIGNATURES = 1024;
 
 /** Told of each check as it passes, in words for people. */
 export type Trail = (passed: string) => void;
@@ -75,19 +72,12 @@ export function checkBlock(seal: Seal, { record, path }: ProvenBlock): void {
   holds(root === seal.state.historyRoot, 'bad-proof');
 }
 
-/** Many answers share one seal, whose signatures are nearly all of their cost. Each item is key, message and signature. */
-const knownValid = new Set<string>();
-
 /** Every signature must be valid, also those beyond the quorum, so that a proof never wrongs a signer. */
 export function checkQuorum(committee: Committee, message: Uint8Array, signatures: Signatures): void {
   holds(signatures.length >= committee.quorum, 'too-few-signatures');
-  const messageHex = toHex(message);
   for (const entry of signatures) {
     const key = committee.keys[entry.signer];
     holds(key !== undefined, 'unknown-signer');
-    const claim = key + messageHex + entry.signature;
-    holds(knownValid.has(claim) || verifySignature(key, message, entry.signature), 'bad-signature');
-    if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
-    knownValid.add(claim);
+    holds(verifySignature(key, message, entry.signature), 'bad-signature');
   }
 }

@@ -208,6 +208,7 @@ var base64 = /* @__PURE__ */ freeze(() => hasBase64Builtin ? {
     return decodeBase64Builtin(s, false);
   }
 } : base64Fallback);
+var base64urlnopad = /* @__PURE__ */ freeze(() => chain(radix2(6), alphabet("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_")));
 var hexFallback = /* @__PURE__ */ freeze(() => chain(
   radix2(4),
   // Case-insensitive decode via table aliases instead of a toLowerCase pass.
@@ -293,33 +294,63 @@ function isVerdict(error) {
   return error instanceof ProofError || error instanceof MalformedError;
 }
 
+// src/platform.ts
+var nodeBuffer = globalThis.process?.getBuiltinModule?.("node:buffer").Buffer;
+var nodeCrypto = globalThis.process?.getBuiltinModule?.("node:crypto");
+var nodeHttp = globalThis.process?.getBuiltinModule?.("node:http");
+var nodeHttps = globalThis.process?.getBuiltinModule?.("node:https");
+
 // src/codec/bytes.ts
+var NOT_HEX = "a value is not hexadecimal";
+var DIGITS = Int8Array.from(
+  { length: 128 },
+  (_, code) => "0123456789abcdef".indexOf(String.fromCharCode(code).toLowerCase())
+);
+var ENCODER = new TextEncoder();
+var DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 function toHex(bytes2) {
-  return hex.encode(bytes2);
+  return nodeBuffer?.from(bytes2).toString("hex") ?? hex.encode(bytes2);
 }
 function fromHex(text2) {
-  try {
-    return hex.decode(text2);
-  } catch {
-    throw new MalformedError("a value is not hexadecimal");
+  const bytes2 = new Uint8Array(text2.length >> 1);
+  hexInto(text2, bytes2, 0);
+  return bytes2;
+}
+function hexInto(text2, target, start) {
+  wellFormed(typeof text2 === "string" && text2.length % 2 === 0, NOT_HEX);
+  for (let at = 0; at < text2.length; at += 2) {
+    const byte = (DIGITS[text2.charCodeAt(at)] ?? -1) << 4 | (DIGITS[text2.charCodeAt(at + 1)] ?? -1);
+    wellFormed(byte >= 0, NOT_HEX);
+    target[start + (at >> 1)] = byte;
   }
 }
 function toBase64(bytes2) {
-  return base64.encode(bytes2);
+  return nodeBuffer?.from(bytes2).toString("base64") ?? base64.encode(bytes2);
 }
 function fromBase64(text2) {
+  const lenient = nodeBuffer?.from(text2, "base64");
+  if (lenient?.toString("base64") === text2) return new Uint8Array(lenient);
   try {
     return base64.decode(text2);
   } catch {
     throw new MalformedError("a value is not base64");
   }
 }
+function joined(parts) {
+  const bytes2 = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes2.set(part, offset);
+    offset += part.length;
+  }
+  return bytes2;
+}
 function toUtf8(text2) {
-  return new TextEncoder().encode(text2);
+  return ENCODER.encode(text2);
 }
 function fromUtf8(bytes2) {
   try {
-    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes2);
+    return DECODER.decode(bytes2);
   } catch {
     return void 0;
   }
@@ -2534,17 +2565,63 @@ function ed(opts) {
   return eddsa(ed25519_Point, sha512, Object.assign({ adjustScalarBytes, toMontgomery, toMontgomerySecret, zip215: true }, opts));
 }
 var ed25519 = /* @__PURE__ */ ed({});
+var ED25519_TORSION_SUBGROUP = /* @__PURE__ */ Object.freeze([
+  "0100000000000000000000000000000000000000000000000000000000000000",
+  "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+  "0000000000000000000000000000000000000000000000000000000000000080",
+  "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+  "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+  "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc85",
+  "0000000000000000000000000000000000000000000000000000000000000000",
+  "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac03fa"
+]);
 
 // src/crypto/ed25519.ts
 var BYTES = 32;
+var REMEMBERED_SIGNATURES = 4096;
+var Y_MASK = 2n ** 255n - 1n;
+var SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
+var knownValid = /* @__PURE__ */ new Set();
 function signerFromSeed(seed) {
   wellFormed(seed.length === BYTES, `an Ed25519 seed has ${BYTES} bytes, not ${seed.length}`);
   const secret = Uint8Array.from(seed);
-  return { publicKey: toHex(ed25519.getPublicKey(secret)), sign: (message) => ed25519.sign(message, secret) };
+  const key = ed25519.getPublicKey(secret);
+  const publicKey2 = toHex(key);
+  const native = nodeCrypto?.createPrivateKey({
+    format: "jwk",
+    key: { ...jwkOf(key), d: base64urlnopad.encode(secret) }
+  });
+  const sign2 = (message) => {
+    const signature2 = new Uint8Array(
+      (native && nodeCrypto?.sign(null, message, native)) ?? ed25519.sign(message, secret)
+    );
+    remember(claimOf(publicKey2, message, toHex(signature2)));
+    return signature2;
+  };
+  return { publicKey: publicKey2, sign: sign2 };
 }
 function verifySignature(publicKey2, message, signature2) {
-  const bytes2 = fromHex(signature2);
-  return ed25519.verify(bytes2, message, fromHex(publicKey2), { zip215: false }) && !ed25519.Point.fromBytes(bytes2.subarray(0, BYTES)).isSmallOrder();
+  const claim = claimOf(publicKey2, message, signature2);
+  if (knownValid.has(claim)) return true;
+  const key = abytes3(fromHex(publicKey2), BYTES);
+  const bytes2 = abytes3(fromHex(signature2), 2 * BYTES);
+  const valid = isAcceptablePoint(key) && isAcceptablePoint(bytes2.subarray(0, BYTES)) && bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER && (nodeCrypto?.verify(null, message, { format: "jwk", key: jwkOf(key) }, bytes2) || ed25519.verify(bytes2, message, key, { zip215: false }));
+  if (valid) remember(claim);
+  return valid;
+}
+function isAcceptablePoint(encoded) {
+  const y = bytesToNumberLE(encoded) & Y_MASK;
+  return y < ed25519.Point.Fp.ORDER && !SMALL_ORDER_YS.includes(y);
+}
+function jwkOf(publicKey2) {
+  return { kty: "OKP", crv: "Ed25519", x: base64urlnopad.encode(publicKey2) };
+}
+function claimOf(publicKey2, message, signature2) {
+  return `${publicKey2} ${toHex(message)} ${signature2}`;
+}
+function remember(claim) {
+  if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
+  knownValid.add(claim);
 }
 
 // src/codec/json.ts
@@ -2640,7 +2717,7 @@ function allowOnly(parent, ...names) {
   wellFormed(stranger === void 0, `"${stranger}" is not a known field`);
 }
 
-// src/codec/layout.ts
+// src/codec/cursor.ts
 var Input = class {
   constructor(bytes2) {
     this.bytes = bytes2;
@@ -2651,11 +2728,68 @@ var Input = class {
     return this.bytes.length - this.#position;
   }
   take(length) {
+    return this.bytes.subarray(this.#skip(length), this.#position);
+  }
+  hex(length) {
+    return toHex(this.take(length));
+  }
+  /** Reads up to four bytes, the highest first. */
+  unsigned(length) {
+    let value = 0;
+    for (let at = this.#skip(length); at < this.#position; at++) value = 256 * value + this.bytes[at];
+    return value;
+  }
+  #skip(length) {
     wellFormed(length >= 0 && length <= this.remaining, "the bytes end too early");
     this.#position += length;
-    return this.bytes.subarray(this.#position - length, this.#position);
+    return this.#position - length;
   }
 };
+var SCRATCH_BYTES = 8192;
+var scratch;
+var Output = class _Output {
+  constructor(bytes2) {
+    this.bytes = bytes2;
+  }
+  bytes;
+  #length = 0;
+  /** Shows `use` what was written. Those bytes are overwritten once it has returned. */
+  static lend(write, use) {
+    const borrowed = scratch ?? new Uint8Array(SCRATCH_BYTES);
+    scratch = void 0;
+    const output = new _Output(borrowed);
+    write(output);
+    const written = output.bytes.subarray(0, output.#length);
+    const result = use(written);
+    written.fill(0);
+    scratch = borrowed;
+    return result;
+  }
+  push(part) {
+    const start = this.#extend(part.length);
+    this.bytes.set(part, start);
+  }
+  hex(digits) {
+    const start = this.#extend(digits.length >> 1);
+    hexInto(digits, this.bytes, start);
+  }
+  /** Writes the lowest bytes of a number of 32 bits, the highest first. */
+  integer(value, length) {
+    const start = this.#extend(length);
+    for (let at = 0; at < length; at++) this.bytes[start + at] = value >>> 8 * (length - 1 - at);
+  }
+  #extend(length) {
+    this.#length += length;
+    if (this.#length > this.bytes.length) {
+      const larger = new Uint8Array(2 * this.#length);
+      larger.set(this.bytes);
+      this.bytes = larger;
+    }
+    return this.#length - length;
+  }
+};
+
+// src/codec/layout.ts
 function decode(layout, bytes2) {
   const input = new Input(bytes2);
   const value = layout.read(input);
@@ -2663,15 +2797,10 @@ function decode(layout, bytes2) {
   return value;
 }
 function encode(layout, value) {
-  const parts = [];
-  layout.write(value, parts);
-  const bytes2 = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
-  let offset = 0;
-  for (const part of parts) {
-    bytes2.set(part, offset);
-    offset += part.length;
-  }
-  return bytes2;
+  return Output.lend(
+    (output) => layout.write(value, output),
+    (written) => written.slice()
+  );
 }
 function converted(layout, from, to) {
   return {
@@ -2687,34 +2816,53 @@ function checked(layout, rule, complaint) {
   return converted(layout, check, check);
 }
 function fixed(length) {
+  const complaint = `a value is not ${2 * length} hex digits`;
   return {
-    read: (input) => toHex(input.take(length)),
+    read: (input) => input.hex(length),
     write(value, output) {
-      wellFormed(value.length === 2 * length, `a value is not ${2 * length} hex digits`);
-      output.push(fromHex(value));
+      wellFormed(value.length === 2 * length, complaint);
+      output.hex(value);
     }
   };
 }
-function integer(length, wrap) {
-  const bits = 8 * length;
-  return converted(
-    fixed(length),
-    (digits) => wrap(bits, BigInt(`0x${digits}`)),
-    (value) => {
-      wellFormed(typeof value === "bigint", `${value} is not a bigint`);
-      wellFormed(wrap(bits, value) === value, `${value} does not fit in ${bits} bits`);
-      return BigInt.asUintN(bits, value).toString(16).padStart(2 * length, "0");
+var NOT_WHOLE = "a number is not whole, or is beyond 2^53";
+function long(words2) {
+  const bits = 32 * words2;
+  return {
+    read(input) {
+      let value = 0n;
+      for (let word = 0; word < words2; word++) value = value << 32n | BigInt(input.unsigned(4));
+      return BigInt.asIntN(bits, value);
+    },
+    write(value, output) {
+      if (typeof value !== "bigint") throw new MalformedError(`${value} is not a bigint`);
+      if (BigInt.asIntN(bits, value) !== value) throw doesNotFit(value, bits);
+      for (let shift = BigInt(bits - 32); shift >= 0n; shift -= 32n)
+        output.integer(Number(BigInt.asUintN(32, value >> shift)), 4);
     }
-  );
+  };
+}
+function short(length, wrap) {
+  return {
+    read: (input) => wrap(input.unsigned(length)),
+    write(value, output) {
+      wellFormed(Number.isSafeInteger(value), NOT_WHOLE);
+      if (wrap(value) !== value) throw doesNotFit(value, 8 * length);
+      output.integer(value, length);
+    }
+  };
+}
+function doesNotFit(value, bits) {
+  return new MalformedError(`${value} does not fit in ${bits} bits`);
 }
 function asNumber(layout) {
-  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, "a number is not whole, or is beyond 2^53");
+  return checked(converted(layout, Number, BigInt), Number.isSafeInteger, NOT_WHOLE);
 }
-var u8 = asNumber(integer(1, BigInt.asUintN));
-var u16 = asNumber(integer(2, BigInt.asUintN));
-var i32 = asNumber(integer(4, BigInt.asIntN));
-var i64 = integer(8, BigInt.asIntN);
-var i128 = integer(16, BigInt.asIntN);
+var u8 = short(1, (value) => value & 255);
+var u16 = short(2, (value) => value & 65535);
+var i32 = short(4, (value) => value | 0);
+var i64 = long(2);
+var i128 = long(4);
 var count = asNumber(i64);
 var flag = converted(
   checked(u8, (byte) => byte <= 1, "a flag is neither 0 nor 1"),
@@ -2726,7 +2874,7 @@ var publicKey = fixed(32);
 var signature = fixed(64);
 function bytes(length) {
   return {
-    read: (input) => Uint8Array.from(input.take(length.read(input))),
+    read: (input) => new Uint8Array(input.take(length.read(input))),
     write(value, output) {
       length.write(value.length, output);
       output.push(value);
@@ -2746,7 +2894,9 @@ function list(length, item) {
     read(input) {
       const size = length.read(input);
       wellFormed(size >= 0 && size <= input.remaining, "the bytes end too early");
-      return Array.from({ length: size }, () => item.read(input));
+      const values = [];
+      while (values.length < size) values.push(item.read(input));
+      return values;
     },
     write(values, output) {
       length.write(values.length, output);
@@ -2778,7 +2928,11 @@ function optional(item) {
 function struct(fields3) {
   const names = Object.keys(fields3);
   return {
-    read: (input) => Object.fromEntries(names.map((name) => [name, fields3[name].read(input)])),
+    read(input) {
+      const value = {};
+      for (const name of names) value[name] = fields3[name].read(input);
+      return value;
+    },
     write(value, output) {
       for (const name of names) fields3[name].write(value[name], output);
     }
@@ -2864,7 +3018,13 @@ var TAGS = { leaf: 0, innerNode: 1, genesis: 2, state: 7, entry: 8 };
 var Pair = struct({ left: hash, right: hash });
 var ZERO_HASH = "00".repeat(32);
 function hashOf(domain, layout, value) {
-  return toHex(sha256.create().update(Uint8Array.of(TAGS[domain])).update(encode(layout, value)).digest());
+  return Output.lend((output) => {
+    output.integer(TAGS[domain], 1);
+    layout.write(value, output);
+  }, digest);
+}
+function digest(bytes2) {
+  return nodeCrypto?.hash("sha256", bytes2) ?? toHex(sha256(bytes2));
 }
 function join(left, right) {
   return hashOf("innerNode", Pair, { left, right });
@@ -3105,7 +3265,7 @@ var Transaction = class _Transaction {
   #bytes;
   constructor(encoded) {
     wellFormed(encoded.length <= MAX_BYTES2, `a transaction has at most ${MAX_BYTES2} bytes`);
-    this.#bytes = Uint8Array.from(encoded);
+    this.#bytes = new Uint8Array(encoded);
     ({ body: this.body, authorisations: this.authorisations } = decode(Signed, encoded));
     this.key = keyOf(this.body);
   }
@@ -3117,7 +3277,7 @@ var Transaction = class _Transaction {
   }
   /** Store these before sending them: after a crash, only the same bytes are safe to send. */
   get bytes() {
-    return Uint8Array.from(this.#bytes);
+    return this.#bytes.slice();
   }
   /** Throws ProofError unless it is for this network and every signer has signed it. */
   verify(genesis) {
@@ -3230,7 +3390,6 @@ function nextAccount(genesis, book) {
 }
 
 // src/proof/seal.ts
-var REMEMBERED_SIGNATURES = 1024;
 var Signatures = checked(
   list(u16, struct({ signer: u16, signature })),
   (entries) => entries.length <= 255 && entries.every(({ signer }, at) => signer > (entries[at - 1]?.signer ?? -1)),
@@ -3281,17 +3440,12 @@ function checkBlock(seal, { record, path }) {
   const root = rootFrom(path, hashOf("leaf", BlockRecord, record), record.height - 1, seal.attestation.height);
   holds(root === seal.state.historyRoot, "bad-proof");
 }
-var knownValid = /* @__PURE__ */ new Set();
 function checkQuorum(committee2, message, signatures) {
   holds(signatures.length >= committee2.quorum, "too-few-signatures");
-  const messageHex = toHex(message);
   for (const entry of signatures) {
     const key = committee2.keys[entry.signer];
     holds(key !== void 0, "unknown-signer");
-    const claim = key + messageHex + entry.signature;
-    holds(knownValid.has(claim) || verifySignature(key, message, entry.signature), "bad-signature");
-    if (knownValid.size >= REMEMBERED_SIGNATURES) knownValid.clear();
-    knownValid.add(claim);
+    holds(verifySignature(key, message, entry.signature), "bad-signature");
   }
 }
 
@@ -4278,22 +4432,82 @@ function bytesOf2(proof) {
   return typeof proof === "string" ? fromBase64(proof) : proof;
 }
 
+// src/gateway/transport.ts
+var MAX_IDLE_CONNECTIONS = 2048;
+var IDLE_MILLIS = 2e4;
+function usualTransport(gateway) {
+  const http = gateway.protocol === "https:" ? nodeHttps : nodeHttp;
+  if (http === void 0) return overFetch(fetch);
+  const agent = new http.Agent({ keepAlive: true, maxFreeSockets: MAX_IDLE_CONNECTIONS, timeout: IDLE_MILLIS });
+  return ({ url, method, headers, body, maxBytes, signal }) => new Promise((resolve, reject) => {
+    const request = http.request(url, { method, headers, agent }, (response) => {
+      const text2 = new BoundedText(maxBytes);
+      response.on("data", (chunk) => text2.add(chunk) || fail(tooLong()));
+      response.on("end", () => resolve({ status: response.statusCode ?? 0, text: text2.whole() }));
+      response.on("error", reject);
+    });
+    const fail = (error) => {
+      reject(error);
+      request.destroy();
+    };
+    request.on("error", reject);
+    const abort = () => fail(new Error("the time is up"));
+    signal.addEventListener("abort", abort);
+    request.on("close", () => signal.removeEventListener("abort", abort));
+    request.on("upgrade", (_, socket) => {
+      socket.destroy();
+      reject(new Error("the reply is not HTTP"));
+    });
+    request.end(body);
+  });
+}
+function overFetch(send) {
+  return async ({ url, maxBytes, ...request }) => {
+    const response = await send(url, { ...request, cache: "no-store", redirect: "error" });
+    const text2 = new BoundedText(maxBytes);
+    const write = (chunk) => {
+      if (!text2.add(chunk)) throw tooLong();
+    };
+    await response.body?.pipeTo(new WritableStream({ write }));
+    return { status: response.status, text: text2.whole() };
+  };
+}
+var UTF_8 = new TextDecoder();
+var BoundedText = class {
+  constructor(maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+  maxBytes;
+  #chunks = [];
+  #length = 0;
+  add(chunk) {
+    this.#length += chunk.length;
+    return this.#length <= this.maxBytes && this.#chunks.push(chunk) > 0;
+  }
+  whole() {
+    return UTF_8.decode(joined(this.#chunks));
+  }
+};
+function tooLong() {
+  return new Error("the reply is too long");
+}
+
 // src/gateway/link.ts
 var MAX_REPLY_BYTES = 16 * 2 ** 20;
 var FIRST_PAUSE_MILLIS = 50;
 var LONGEST_PAUSE_MILLIS = 2e3;
 var Link = class {
+  #base;
+  #transport;
+  #authorization;
   constructor(gateway, send, token) {
-    this.send = send;
     this.#authorization = token === void 0 ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#transport = send ? overFetch(send) : usualTransport(new URL(gateway));
     this.#base = new URL(gateway).href.replace(/\/$/, "");
   }
-  send;
-  #base;
-  #authorization;
   /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
   async ask(question, deadline) {
-    let last = new NoAnswerError("it did not reply");
+    let last;
     for (let pauseMillis = FIRST_PAUSE_MILLIS; !deadline.aborted; pauseMillis *= 2) {
       try {
         return await this.#askOnce(question, deadline);
@@ -4305,7 +4519,10 @@ var Link = class {
       }
       await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
     }
-    throw new NoAnswerError(`the gateway proved nothing about ${question.about}: ${last.message}`, last.problem);
+    throw new NoAnswerError(
+      `the gateway proved nothing about ${question.about}: ${last?.message ?? "it did not reply"}`,
+      last?.problem
+    );
   }
   async #askOnce(question, deadline) {
     const { status, reply } = await this.#exchange(question, deadline);
@@ -4319,10 +4536,10 @@ var Link = class {
   }
   async #exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
     const headers = { ...own, ...this.#authorization };
-    const request = body === void 0 ? { headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
+    const request = body === void 0 ? { method: "GET", headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
     try {
-      const response = await this.send(this.#base + path, { ...request, signal, cache: "no-store", redirect: "error" });
-      return { status: response.status, reply: fieldsOf(await boundedText(response, maxBytes)) };
+      const { status, text: text2 } = await this.#transport({ ...request, url: this.#base + path, maxBytes, signal });
+      return { status, reply: fieldsOf(text2) };
     } catch (error) {
       const { message, cause } = error;
       throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
@@ -4337,17 +4554,6 @@ function proofIn(reply, name = "proof") {
 }
 function isWorthRetrying(problem) {
   return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
-}
-async function boundedText(response, maxBytes) {
-  let bytes2 = 0;
-  const bounded = new TransformStream({
-    transform(chunk, controller) {
-      bytes2 += chunk.length;
-      if (bytes2 > maxBytes) throw new Error("the reply is too long");
-      controller.enqueue(chunk);
-    }
-  });
-  return new Response(response.body?.pipeThrough(bounded)).text();
 }
 function fieldsOf(text2) {
   try {
@@ -4466,9 +4672,8 @@ var GranaryClient = class {
   #now;
   #scales = /* @__PURE__ */ new Map();
   constructor(options) {
-    const send = options.fetch ?? fetch;
     this.genesis = options.genesis;
-    this.#link = new Link(options.gateway, (url, init) => send(url, init), options.token);
+    this.#link = new Link(options.gateway, options.fetch, options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
   }
