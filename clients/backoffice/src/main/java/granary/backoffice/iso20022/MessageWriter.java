@@ -77,9 +77,28 @@ final class MessageWriter<T> {
         return transaction.id().toString().replace("-", "");
     }
 
+    /** Returns the text as the content of an element. */
+    static String escaped(String text) {
+        var xml = new StringBuilder(text.length());
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            switch (next) {
+                case '&' -> xml.append("&amp;");
+                case '<' -> xml.append("&lt;");
+                case '>' -> xml.append("&gt;");
+                default -> xml.append(lawful(next));
+            }
+        }
+        return xml.toString();
+    }
+
+    /** XML cannot hold some characters in any form, and one in a reference would make a whole statement unreadable. */
+    private static char lawful(char given) {
+        return given >= 0xfffe || (given < ' ' && given != '\t' && given != '\n' && given != '\r') ? '?' : given;
+    }
+
     /**
-     * XML cannot hold some characters in any form, and one in a reference would make a whole statement unreadable. Its
-     * failures are unchecked, because JAXB only logs an {@link IOException} from its last write, and carries on.
+     * Writes only lawful characters. Its failures are unchecked, because JAXB only logs an {@link IOException} from its last write, and carries on.
      */
     private static final class OnlyXmlCharacters extends Writer {
         private final Writer out;
@@ -92,10 +111,7 @@ final class MessageWriter<T> {
         public void write(char[] text, int offset, int length) {
             char[] lawful = Arrays.copyOfRange(text, offset, offset + length);
             for (int i = 0; i < length; i++) {
-                char next = lawful[i];
-                if (next >= 0xfffe || (next < ' ' && next != '\t' && next != '\n' && next != '\r')) {
-                    lawful[i] = '?';
-                }
+                lawful[i] = lawful(lawful[i]);
             }
             try {
                 out.write(lawful);

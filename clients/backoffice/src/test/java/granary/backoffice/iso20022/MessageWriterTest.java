@@ -1,15 +1,23 @@
 package granary.backoffice.iso20022;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.prowidesoftware.swift.model.mx.dic.GroupHeader81;
 import java.io.IOException;
 import java.io.Writer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A document either reaches its writer whole, or says that it has not. */
 class MessageWriterTest {
+    @Test
+    void noTextCanEndItsElementOrSpoilItsDocument() {
+        assertThat(MessageWriter.escaped("</Ustrd>&amp;]]> €\uffff\u0001"))
+                .isEqualTo("&lt;/Ustrd&gt;&amp;amp;]]&gt; €??");
+    }
+
     private final XmlDocument document = new MessageWriter<>(GroupHeader81.class, "GrpHdr")
             .document("camt.053.001.08", new GroupHeader81().setMsgId("1".repeat(200)));
 

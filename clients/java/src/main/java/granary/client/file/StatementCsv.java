@@ -46,12 +46,10 @@ final class StatementCsv {
         ObjectNode opening = boundary("opening", statement, statement.fromMillis(), statement.opening());
         statement.earlier().ifPresent(entry -> opening.put("proof", hex(entry)));
         append(csv, opening);
+        String start = "entry," + statement.number() + "," + statement.assetId() + ",";
+        int scale = statement.scale();
         for (Entry entry : statement.entries()) {
-            append(
-                    csv,
-                    EntryJson.putInto(row("entry", statement), entry, statement.scale())
-                            .put("reference", CsvCell.of(entry.reference()))
-                            .put("proof", hex(entry)));
+            csv.append(start).append(cellsOf(entry, scale));
         }
         append(
                 csv,
@@ -108,6 +106,19 @@ final class StatementCsv {
         String[] cells = Arrays.copyOf(before, before.length + 1);
         cells[before.length] = line.substring(last + 1);
         return cells;
+    }
+
+    /** Returns the rest of an entry's row, which has the fields of {@link EntryJson}. */
+    private static String cellsOf(Entry entry, int scale) {
+        return Instant.ofEpochMilli(entry.timeMillis()) + "," + entry.sequence() + "," + entry.kind() + ","
+                + (entry.counterparty() == Entry.NOBODY ? "" : Long.toString(entry.counterparty())) + ","
+                + EntryJson.amount(entry.amount(), scale) + "," + EntryJson.amount(entry.heldAmount(), scale) + ","
+                + EntryJson.amount(entry.balance(), scale) + "," + EntryJson.amount(entry.held(), scale) + ","
+                + entry.height() + ","
+                + (entry.position() == Entry.NO_POSITION ? "" : Integer.toString(entry.position())) + ","
+                + entry.transaction().origin() + "," + entry.transaction().id() + ","
+                + entry.transaction().bodyHash() + ","
+                + entry.step() + "," + CsvCell.of(entry.reference()) + "," + hex(entry) + "\r\n";
     }
 
     private static ObjectNode row(String kind, AccountStatement statement) {

@@ -12,7 +12,6 @@ import java.util.HexFormat;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A statement as JSON or CSV. Either carries the whole proof, and every other field is checked against that. */
@@ -86,8 +85,13 @@ public record StatementFile(AccountStatement statement) {
 
     private ObjectNode tree(Genesis genesis) {
         ObjectNode json = putSummary(ProofJson.begin(FORMAT, genesis));
-        ArrayNode entries = json.putArray("entries");
-        statement.entries().forEach(entry -> EntryJson.putInto(entries.addObject(), entry, statement.scale()));
+        // An entry's fields take many times its size, so they are made only as they are written.
+        int scale = statement.scale();
+        json.putPOJO(
+                "entries",
+                statement.entries().stream()
+                        .map(entry -> EntryJson.putInto(json.objectNode(), entry, scale))
+                        .iterator());
         json.putObject("proof").put("statement", HexFormat.of().formatHex(statement.encode()));
         return json;
     }

@@ -1,7 +1,10 @@
 package granary.runtime.disk;
 
 import granary.runtime.SetupException;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,29 +18,48 @@ public final class AtomicFile {
 
     private static final String PRIVATE = "rw-------";
 
+    /** Text that is written as it is made. */
+    public interface Text {
+        void writeTo(Writer out) throws IOException;
+    }
+
+    private interface Filling {
+        void fill(Path partial) throws IOException;
+    }
+
     private AtomicFile() {}
 
     /** Creates or replaces a file that only its owner can read. */
     public static void write(Path file, String text) throws IOException {
-        place(file, text.getBytes(StandardCharsets.UTF_8), PRIVATE, true);
+        place(file, of(out -> out.write(text)), PRIVATE, true);
     }
 
     /** As {@link #write}, but throws a {@link java.nio.file.FileAlreadyExistsException} if the name is taken. */
     public static void create(Path file, String text) throws IOException {
-        place(file, text.getBytes(StandardCharsets.UTF_8), PRIVATE, false);
+        place(file, of(out -> out.write(text)), PRIVATE, false);
     }
 
     /** Creates or replaces a file that is as open as the umask allows. */
     public static void publish(Path file, byte[] contents) throws IOException {
-        place(file, contents, "rw-rw-rw-", true);
+        place(file, partial -> Files.write(partial, contents), "rw-rw-rw-", true);
     }
 
-    private static void place(Path file, byte[] contents, String mode, boolean replacing) throws IOException {
+    private static Filling of(Text text) {
+        return partial -> {
+            try (Writer out = new BufferedWriter(
+                    new OutputStreamWriter(Files.newOutputStream(partial), StandardCharsets.UTF_8))) {
+                text.writeTo(out);
+            }
+        };
+    }
+
+    private static void place(Path file, Filling contents, String mode, boolean replacing) throws IOException {
         Path folder = file.toAbsolutePath().resolveSibling(".");
         Path partial = Files.createTempFile(
                 folder, ".writing", null, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
         try {
-            Folders.sync(Files.write(partial, contents));
+            contents.fill(partial);
+            Folders.sync(partial);
             if (replacing) {
                 Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
             } else {
@@ -52,8 +74,12 @@ public final class AtomicFile {
 
     /** Writes the file, and ends the command if that fails. */
     public static void writeOrFail(Path file, String text) {
+        writeOrFail(file, out -> out.write(text));
+    }
+
+    public static void writeOrFail(Path file, Text text) {
         try {
-            write(file, text);
+            place(file, of(text), PRIVATE, true);
         } catch (IOException e) {
             throw new SetupException("cannot write " + file + ": " + e, e);
         }

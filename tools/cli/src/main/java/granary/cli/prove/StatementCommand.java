@@ -18,6 +18,7 @@ import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -68,7 +69,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
     TimeoutOption timeout;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (csv && (common.json() || out != null)) {
             throw new SetupException("--csv goes with neither --json nor --out");
         }
@@ -81,7 +82,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
             if (out != null) {
                 write(out, file, ledger.genesis());
             } else if (csv || common.json()) {
-                common.printVerbatim(csv ? file.toCsv() : file.toJson(ledger.genesis()));
+                common.printVerbatim(csv ? file::writeCsv : text -> file.writeJson(ledger.genesis(), text));
             } else {
                 common.printVerbatim(
                         summary(file.statement()) + "\n\n" + table(file.statement(), ledger.genesis()) + "\n");
@@ -129,11 +130,10 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
             AtomicFile.writeOrFail(
-                    path,
-                    Camt053.of(file.statement(), genesis, ibans, System.currentTimeMillis())
-                            .text());
+                    path, Camt053.of(file.statement(), genesis, ibans, System.currentTimeMillis())::writeTo);
         } else {
-            AtomicFile.writeOrFail(path, hasSuffix(path, ".csv") ? file.toCsv() : file.toJson(genesis));
+            AtomicFile.writeOrFail(
+                    path, hasSuffix(path, ".csv") ? file::writeCsv : text -> file.writeJson(genesis, text));
         }
         common.print(
                 file.putSummary(JsonNodeFactory.instance.objectNode())

@@ -1,5 +1,7 @@
 package granary.cli.terminal;
 
+import granary.runtime.disk.AtomicFile;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -61,6 +63,12 @@ public final class CommonOptions {
     public void printVerbatim(String text) {
         PrintWriter out = command.commandLine().getOut();
         out.print(text);
+        out.flush();
+    }
+
+    public void printVerbatim(AtomicFile.Text text) throws IOException {
+        PrintWriter out = command.commandLine().getOut();
+        text.writeTo(out);
         out.flush();
     }
 
