@@ -10,8 +10,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -24,30 +28,37 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reads many accounts with their Merkle proofs, switching from single reads to range reads where those are cheaper.
  *
- * <p>Each account's proof tells its slot. Once the single reads from one range have cost as much as that range would,
- * the range is read whole. So the total cost is within about twice the least possible, wherever the accounts lie. The
+ * <p>Each account's proof tells its slot. A range that many of them lie in is read whole. The
  * accounts need not be proven under the same seal. The count of single reads lasts from call to call, which suits a
  * caller that caches every account that it is given. This class is thread-safe.
  */
 public final class AccountFinder {
     /** A range of the register has two to the power of this many leaves. */
     private static final int RANGE_LEVEL = 10;
-    /** A range costs about as much as this many single reads, each of which has a path and a seal of its own. */
+    /** After this many single reads a range is read for a caller that keeps it, and is judged for one that does not. */
     private static final int WORTH_A_RANGE = 12;
 
+    /** A range takes about the time of this many single reads, each of which has a path and a seal of its own. */
+    private static final int SPARED_BY_A_RANGE = 64;
+
+    /** The accounts whose ranges are remembered, in about 8 MB. */
+    private static final int MAX_LOCATED = 1 << 17;
+
     /** The ranges that are read at once. */
-    private static final int RANGES_AT_ONCE = 8;
+    private static final int RANGES_AT_ONCE = 12;
     /** The single accounts that are read at once. */
     private static final int READS_AT_ONCE = 256;
 
     private final BiFunction<Long, Duration, CompletableFuture<AccountReading>> readAccount;
     private final BiFunction<LeafRange, Duration, CompletableFuture<RangeReading>> readRange;
     private final Map<LeafRange, Integer> singleReads = new ConcurrentHashMap<>();
+
+    /** Where accounts lay when their ranges were last read. It only guides the reads, so it may be wrong. */
+    private final Map<Long, LeafRange> located = new ConcurrentHashMap<>();
 
     public AccountFinder(GranaryClient client) {
         this(client::account, client::read);
@@ -74,17 +85,30 @@ public final class AccountFinder {
                 found.put(account.number(), account);
             }
         };
-        var unasked = new HashSet<>(wanted);
-        rounds(wanted, found::containsKey).forEachOrdered(round -> {
-            List<LeafRange> crowded = readSingly(round, timeout, keep);
-            round.forEach(unasked::remove);
-            // A range costs a round trip, which is wasted unless it can spare a single read.
-            if (found.keySet().containsAll(unasked)) {
-                crowded.forEach(singleReads::remove);
-            } else {
-                readRanges(crowded, timeout, keep);
-            }
-        });
+        var known = new HashMap<LeafRange, Integer>();
+        wanted.stream()
+                .map(located::get)
+                .filter(Objects::nonNull)
+                .forEach(range -> known.merge(range, 1, Integer::sum));
+        known.values().removeIf(count -> count < SPARED_BY_A_RANGE);
+        readRanges(List.copyOf(known.keySet()), timeout, keep);
+
+        // The accounts are taken in random order, so those so far are a fair sample of the rest.
+        var hits = new HashMap<LeafRange, Integer>();
+        for (ListIterator<Long> rest = shuffled(wanted).listIterator(); rest.hasNext(); ) {
+            List<Long> round = nextRound(rest, found::containsKey);
+            List<LeafRange> around = readSingly(round, timeout, keep);
+            around.forEach(range -> hits.merge(range, 1, Integer::sum));
+            long taken = rest.nextIndex();
+            long enough = Math.max(WORTH_A_RANGE, SPARED_BY_A_RANGE * taken / Math.max(1, wanted.size() - taken));
+            readRanges(
+                    around.stream()
+                            .distinct()
+                            .filter(range -> hits.getOrDefault(range, 0) >= enough)
+                            .toList(),
+                    timeout,
+                    keep);
+        }
         return found;
     }
 
@@ -120,45 +144,64 @@ public final class AccountFinder {
             Predicate<Long> isKnown,
             Supplier<Duration> timeout,
             ObjLongConsumer<Account> proven) {
-        rounds(numbers, isKnown)
-                .forEachOrdered(round -> readRanges(readSingly(round, timeout, proven), timeout, proven));
+        for (Iterator<Long> rest = shuffled(new HashSet<>(numbers)).iterator(); rest.hasNext(); ) {
+            var crowded = new ArrayList<LeafRange>();
+            for (LeafRange range : readSingly(nextRound(rest, isKnown), timeout, proven)) {
+                if (singleReads.merge(range, 1, Integer::sum) == WORTH_A_RANGE) {
+                    crowded.add(range);
+                }
+            }
+            try {
+                readRanges(crowded, timeout, proven);
+            } finally {
+                crowded.forEach(singleReads::remove);
+            }
+        }
     }
 
-    /** The stream is lazy, so a round leaves out what the earlier ones have made known. */
-    private static Stream<List<Long>> rounds(Collection<Long> numbers, Predicate<Long> isKnown) {
-        // Without the shuffle, a whole round of single reads could be spent on one range.
-        var shuffled = new ArrayList<>(new HashSet<>(numbers));
+    /** Without the shuffle, a whole round of single reads could be spent on one range. */
+    private static List<Long> shuffled(Set<Long> numbers) {
+        var shuffled = new ArrayList<>(numbers);
         Collections.shuffle(shuffled, new SplittableRandom(0));
-        return shuffled.stream().filter(isKnown.negate()).gather(Gatherers.windowFixed(READS_AT_ONCE));
+        return shuffled;
     }
 
-    /** Returns the ranges that have now become worth reading. */
+    private static List<Long> nextRound(Iterator<Long> rest, Predicate<Long> isKnown) {
+        var round = new ArrayList<Long>();
+        while (round.size() < READS_AT_ONCE && rest.hasNext()) {
+            Optional.of(rest.next()).filter(isKnown.negate()).ifPresent(round::add);
+        }
+        return round;
+    }
+
+    /** Returns the range around each account that exists. */
     private List<LeafRange> readSingly(
             List<Long> numbers, Supplier<Duration> timeout, ObjLongConsumer<Account> proven) {
-        var crowded = new ArrayList<LeafRange>();
+        var around = new ArrayList<LeafRange>();
         for (AccountReading reading : all(numbers, number -> readAccount.apply(number, timeout.get()))) {
             reading.account().ifPresent(account -> {
                 proven.accept(account, reading.height());
-                var around = new LeafRange(
-                        RANGE_LEVEL, reading.proof().proven().range().first() >> RANGE_LEVEL);
-                if (singleReads.merge(around, 1, Integer::sum) == WORTH_A_RANGE) {
-                    crowded.add(around);
-                }
+                around.add(new LeafRange(
+                        RANGE_LEVEL, reading.proof().proven().range().first() >> RANGE_LEVEL));
             });
         }
-        return crowded;
+        return around;
     }
 
     private void readRanges(List<LeafRange> ranges, Supplier<Duration> timeout, ObjLongConsumer<Account> proven) {
-        try {
-            ranges.stream()
-                    .gather(Gatherers.windowFixed(RANGES_AT_ONCE))
-                    .flatMap(some -> all(some, range -> readRange.apply(range, timeout.get())).stream())
-                    .forEach(
-                            reading -> reading.accounts().forEach(account -> proven.accept(account, reading.height())));
-        } finally {
-            ranges.forEach(singleReads::remove);
-        }
+        ranges.stream().gather(Gatherers.windowFixed(RANGES_AT_ONCE)).forEach(some -> {
+            if (located.size() > MAX_LOCATED) {
+                located.clear();
+            }
+            Iterator<LeafRange> asked = some.iterator();
+            for (RangeReading reading : all(some, range -> readRange.apply(range, timeout.get()))) {
+                LeafRange range = asked.next();
+                for (Account account : reading.accounts()) {
+                    located.put(account.number(), range);
+                    proven.accept(account, reading.height());
+                }
+            }
+        });
     }
 
     /** Sends every query before it waits for the first answer. */

@@ -48,6 +48,27 @@ class AccountFinderTest {
     }
 
     @Test
+    void rangesThatHaveBeenFoundAreReadAnewWithNoSingleReads() {
+        List<Long> wanted =
+                LongStream.range(0, 2048).map(index -> index * 4 * GAP).boxed().toList();
+        var _ = finder.find(wanted, TIMEOUT);
+        singleReads = 0;
+        rangeReads = 0;
+
+        assertThat(finder.find(wanted, TIMEOUT).keySet()).isEqualTo(Set.copyOf(wanted));
+        assertThat(List.of(singleReads, rangeReads)).containsExactly(0, 8);
+    }
+
+    @Test
+    void noRangeIsReadForTheFewAccountsThatAreLeftInIt() {
+        List<Long> wanted =
+                LongStream.range(0, 3200).map(index -> index * 64 * GAP).boxed().toList();
+
+        assertThat(finder.find(wanted, TIMEOUT).keySet()).isEqualTo(Set.copyOf(wanted));
+        assertThat(rangeReads).isZero();
+    }
+
+    @Test
     void noRangeIsReadOnceEveryAccountHasBeenAskedFor() {
         List<Long> present =
                 LongStream.range(0, 100).map(slot -> slot * GAP).boxed().toList();

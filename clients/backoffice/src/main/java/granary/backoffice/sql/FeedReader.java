@@ -1,5 +1,6 @@
 package granary.backoffice.sql;
 
+import granary.client.AccountFinder;
 import granary.client.GranaryClient;
 import granary.client.trade.ProofBundle;
 import granary.protocol.genesis.Genesis;
@@ -12,12 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 
 /** Reads verified pages of a member's feed, and the asset of each account in them. It is thread-safe. */
 final class FeedReader {
     private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(1);
-    private static final int READS_AT_ONCE = 32;
 
     /** This many accounts take about 80 MB. Beyond that the cache is cleared, and refills with those still in use. */
     private static final int MAX_ACCOUNTS_KEPT = 1_000_000;
@@ -28,7 +27,8 @@ final class FeedReader {
     private final GranaryClient client;
     private final int member;
     private final Duration timeout;
-    private final Map<Long, Denomination> byAccount = new ConcurrentHashMap<>();
+    private final AccountFinder finder;
+    private final Map<Long, AssetId> byAccount = new ConcurrentHashMap<>();
     private final Map<AssetId, Denomination> byAsset = new ConcurrentHashMap<>();
 
     /** The timeout is for each read. */
@@ -37,6 +37,7 @@ final class FeedReader {
         this.client = client;
         this.member = member;
         this.timeout = timeout;
+        finder = new AccountFinder(client);
     }
 
     FeedRows page(long cursor) {
@@ -58,22 +59,29 @@ final class FeedReader {
         if (byAccount.size() > MAX_ACCOUNTS_KEPT) {
             byAccount.clear();
         }
-        return entries.stream()
-                .map(Entry::account)
-                .distinct()
-                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, account -> Map.entry(account, denominationOf(account))))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        List<Long> accounts = entries.stream().map(Entry::account).distinct().toList();
+        finder.read(accounts, byAccount::containsKey, () -> timeout, (account, _) -> {
+            if (account.member() == member) {
+                byAccount.put(account.number(), denominationOf(account.asset()).asset);
+            }
+        });
+        return accounts.stream()
+                .collect(Collectors.toMap(account -> account, account -> denominationOf(assetOf(account))));
     }
 
-    /** An account's asset and an asset's scale never change. */
-    private Denomination denominationOf(long account) {
-        Denomination known = byAccount.get(account);
-        if (known == null) {
-            var proofBundle = ProofBundle.from(genesis, client, timeout);
-            known = byAsset.computeIfAbsent(
-                    proofBundle.account(account).asset(), asset -> new Denomination(asset, proofBundle.scale(asset)));
-            byAccount.put(account, known);
-        }
-        return known;
+    /** An account's asset never changes. Another page's thread may have cleared the cache since it was read. */
+    private AssetId assetOf(long account) {
+        AssetId known = byAccount.get(account);
+        return known != null
+                ? known
+                : ProofBundle.from(genesis, client, timeout).account(account).asset();
+    }
+
+    /** An asset's scale never changes. */
+    private Denomination denominationOf(AssetId asset) {
+        return byAsset.computeIfAbsent(
+                asset,
+                _ -> new Denomination(
+                        asset, ProofBundle.from(genesis, client, timeout).scale(asset)));
     }
 }

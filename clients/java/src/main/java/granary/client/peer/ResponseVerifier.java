@@ -87,6 +87,15 @@ public final class ResponseVerifier {
         }));
     }
 
+    public boolean isBusy() {
+        return running;
+    }
+
+    /** Returns a verified seal of the same attestation, if one is remembered. */
+    public Optional<Verified<Seal>> known(Seal seal) {
+        return Optional.ofNullable(seals.get(seal.attestation()));
+    }
+
     private <T> UnderSeal<T> verify(Seal seal, @Nullable Verified<Seal> known, Function<Verified<Seal>, T> proof) {
         return switch (known != null ? known : verifier.execution().seal(seal)) {
             case Verified<Seal> verified -> new UnderSeal<>(verified, Optional.of(proof.apply(verified)));

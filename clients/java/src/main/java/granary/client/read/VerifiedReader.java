@@ -12,6 +12,7 @@ import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -365,6 +366,15 @@ public final class VerifiedReader {
 
     private <R extends ClientMessage.Reply, T> void check(Open<R, T> read, NodeId executor, ClientMessage.Reply any) {
         R reply = read.query.replyType().cast(any);
+        Optional<Verified<Seal>> known = responseVerifier.known(reply.seal());
+        if (responseVerifier.isBusy()
+                && known.isPresent()
+                && reply.records().leaves().size() == 1) {
+            // One path costs far less than two hand-overs, which would limit the rate once replies queue for the
+            // worker.
+            conclude(read, executor, known.get().value(), read.query.check(verifier, known.get(), reply));
+            return;
+        }
         responseVerifier.underSeal(
                 executor,
                 reply.seal(),
