@@ -1,7 +1,11 @@
 package granary.client.keys;
 
 import granary.client.answer.Answer;
+import granary.client.sign.ClaimSigner;
 import granary.client.trade.TradeException;
+import granary.protocol.batch.BatchBytes;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
@@ -13,11 +17,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,8 +35,12 @@ final class KeyedCall {
     /** How often a waiting call looks whether its claims have grown too old to run, as they do in a long halt. */
     private static final long REVIEW_MILLIS = 250;
 
+    /** With fewer claims under each, the further signatures would cost more than the shorter paths save. */
+    private static final int MIN_CLAIMS_PER_SIGNATURE = 32;
+
     private final KeyLedger ledger;
     private final Claimant claimant;
+    private final ClaimSigner claims;
     private final KeyLogFollower follower;
     private final List<PaymentKey> keys;
     private final Supplier<Duration> timeLeft;
@@ -47,11 +57,13 @@ final class KeyedCall {
     KeyedCall(
             KeyLedger ledger,
             Claimant claimant,
+            ClaimSigner claims,
             KeyLogFollower follower,
             List<PaymentKey> keys,
             Supplier<Duration> timeLeft) {
         this.ledger = ledger;
         this.claimant = claimant;
+        this.claims = claims;
         this.follower = follower;
         this.keys = List.copyOf(keys);
         this.timeLeft = timeLeft;
@@ -113,18 +125,48 @@ final class KeyedCall {
         if (!claimed.stream().sorted().toList().equals(attempt.open())) {
             throw new IllegalArgumentException("an attempt needs one transaction for each open key");
         }
-        List<Authorisation> authorisations = signed.stream()
-                .map(transaction -> transaction.key().bodyHash())
-                .gather(Gatherers.windowFixed(Authorisation.MAX_BODIES))
-                .flatMap(hashes -> Authorisation.signClaims(claimant.genesis(), claimant.memberKey(), hashes).stream())
-                .toList();
+        List<Transaction> complete =
+                signed.size() == 1 ? List.of(signClaimWithOthers(signed.getFirst())) : signClaims(signed);
         return IntStream.range(0, signed.size())
                 .mapToObj(place -> new Sent(
                         claimed.get(place),
-                        signed.get(place).withClaimAuthorisation(authorisations.get(place)),
+                        complete.get(place),
                         Objects.requireNonNull(signed.get(place).body().claim()),
                         new CompletableFuture<>()))
                 .toList();
+    }
+
+    private Transaction signClaimWithOthers(Transaction transaction) {
+        try {
+            return claims.sign(transaction).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** Several claims share a signature as they are, so they wait for no other call's. */
+    private List<Transaction> signClaims(List<Transaction> signed) {
+        Iterator<Authorisation> authorisations = signed.stream()
+                .map(transaction -> transaction.key().bodyHash())
+                .gather(Gatherers.windowFixed(claimsPerSignature(signed)))
+                .flatMap(hashes -> Authorisation.signClaims(claimant.genesis(), claimant.memberKey(), hashes).stream())
+                .toList()
+                .iterator();
+        return signed.stream()
+                .map(transaction -> transaction.withClaimAuthorisation(authorisations.next()))
+                .toList();
+    }
+
+    /** The path of the largest tree takes a plain transfer just over one unit of weight, where a smaller tree's does not. */
+    private static int claimsPerSignature(List<Transaction> signed) {
+        int longest = signed.stream()
+                .mapToInt(transaction -> BatchBytes.lengthOf(transaction.bytes()))
+                .max()
+                .orElseThrow();
+        int fitting = 1 << Math.max(0, (BatchHeader.BYTES_PER_UNIT - longest) / Hash.BYTES);
+        return fitting < MIN_CLAIMS_PER_SIGNATURE
+                ? Authorisation.MAX_BODIES
+                : Math.min(fitting, Authorisation.MAX_BODIES);
     }
 
     /**

@@ -1,6 +1,7 @@
 package granary.client.keys;
 
 import granary.client.GranaryClient;
+import granary.client.sign.ClaimSigner;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
@@ -26,11 +27,13 @@ public final class PaymentKeys implements AutoCloseable {
     private final KeyLedger ledger;
     private final Claimant claimant;
     private final KeyLogFollower follower;
+    private final ClaimSigner claims;
 
     private PaymentKeys(KeyLedger ledger, Claimant claimant, KeyLogFollower follower) {
         this.ledger = ledger;
         this.claimant = claimant;
         this.follower = follower;
+        claims = new ClaimSigner(claimant.genesis(), claimant.memberKey(), Thread::startVirtualThread);
     }
 
     /**
@@ -108,7 +111,7 @@ public final class PaymentKeys implements AutoCloseable {
      */
     public List<KeyAnswer> use(
             List<PaymentKey> keys, Supplier<Duration> timeLeft, Function<Attempt, List<Transaction>> sign) {
-        return new KeyedCall(ledger, claimant, follower, keys, timeLeft).run(sign);
+        return new KeyedCall(ledger, claimant, claims, follower, keys, timeLeft).run(sign);
     }
 
     /** Writes each note unless its key has been used, and returns what each key was used by. */
