@@ -1224,3 +1224,9 @@ the generator now draws that lie six times as often, but not for the workloads o
 | `RevocationTest.aGatewayThatMayHaveMissedARevocation…` | The lag is still a second over the documented limit, which [B783](bugs/B783-tokens-on-slow-links.md) moved from 15 s to 40 |
 | `PaymentKeysTest.aRestartReadsOnlyWhatItHasMissed` | A restart reads one entry again ([B850](bugs/B850-a-cache-from-another-copy.md)) |
 | `ExitCodeTest.anErrorOfTheJvmIsNoRefusal` | It runs `help`, since `status` on an empty folder no longer loads the library that the test removes |
+## More places in the gateway
+
+`RequestLimitsTest.theBodiesOfAllRequestsFitInTheHeap` multiplied each class's places by its largest body. It was older than the budget of memory, which charges a body as it arrives, and
+it would have allowed no more places. It is gone. `callersThatFillEveryClassWithTheLargestBodiesHoldLessThanHalfTheHeap`, which is unchanged, checks the bound that is enforced.
+`GatewayTest.aFullLaneSaysSoAndHoldsUpNoOther` pads its nine bulks, so that they stay in the class that gives a caller eight places.
+The flood of connections in `scripts/gateway-crowd` doubled to 12,000 along with the limit, which it would otherwise no longer exceed.

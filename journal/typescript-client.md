@@ -18,8 +18,8 @@ Each candidate was run on the 65 edge cases that Java uses (measured, Node 20.20
 | **noble, strict, and a check of R's order** | 0 | |
 
 A check takes 2.3 ms (measured on a busy machine), so a full-size seal of 26 signatures should take about 60 ms. Signatures
-that held are remembered, since a block's receipts share a seal. WebCrypto could go first, as the native library does in
-Java, but it would make every verifier asynchronous for a gain that no user of this client has needed yet.
+that held are remembered, since a block's receipts share a seal. WebCrypto would make every verifier
+asynchronous. Node's own synchronous check [now goes first](ways-in.md#typescript), as the native library does in Java.
 
 ## Other choices
 

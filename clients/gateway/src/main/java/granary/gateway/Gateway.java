@@ -72,7 +72,7 @@ import org.eclipse.jetty.server.ServerConnector;
  * nothing that it has told a caller.
  */
 public final class Gateway implements AutoCloseable {
-    private static final int MAX_CONNECTIONS = 4096;
+    private static final int MAX_CONNECTIONS = ConnectionTable.USUAL_LIMIT;
 
     private static final int MAX_BEING_SET_UP = 512;
 

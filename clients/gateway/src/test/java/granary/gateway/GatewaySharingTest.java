@@ -78,6 +78,18 @@ class GatewaySharingTest extends SilentLedgerFixture {
     }
 
     @Test
+    void manySmallBulksOfOneCallerAreServedAtOnce() {
+        String bulk = "{\"transfers\": [" + (TRANSFER + ",").repeat(99) + TRANSFER + "]}";
+
+        List<CompletableFuture<HttpResponse<String>>> bulks = IntStream.range(0, 64)
+                .mapToObj(key -> signed("/v1/transfers/bulk?wait=2", bulk).setHeader("Idempotency-Key", "bulk " + key))
+                .map(request -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()))
+                .toList();
+
+        assertThat(bulks.stream().map(answer -> code(answer.join()))).containsOnly("unanswered");
+    }
+
+    @Test
     void waitEndsARequestWhoseBodyNeverDoes() throws IOException {
         String head = "POST /v1/transactions?wait=1 HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100";
         try (Socket endless = ask(head, "\r\n\r\n{")) {

@@ -177,7 +177,9 @@ class GatewayTest extends SilentLedgerFixture {
     @Test
     void aFullLaneSaysSoAndHoldsUpNoOther() {
         var answers = IntStream.range(0, 9)
-                .mapToObj(key -> signed("/v1/transfers/bulk?wait=100", "{\"transfers\": [" + TRANSFER + "]}")
+                .mapToObj(key -> signed(
+                                "/v1/transfers/bulk?wait=100",
+                                "{\"transfers\": [" + TRANSFER + "]}" + " ".repeat(64 << 10))
                         .setHeader("Idempotency-Key", "bulk " + key))
                 .map(request -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()))
                 .toList();

@@ -25,7 +25,6 @@ public final class LocalGateway {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+UseG1GC",
-            "-XX:ParallelGCThreads=2",
             "-Xms64m",
             "-Xmx1g",
             "-XX:+ExitOnOutOfMemoryError");

@@ -2,24 +2,30 @@ package granary.gateway.access;
 
 import granary.runtime.disk.Folders;
 import granary.runtime.monitor.ThrottledLog;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The gateway's access log, which records in JSON lines who asked for what. Signatures go to one file per day, which is
  * synced and kept. Requests go to one bounded file per caller, so that no caller can fill the gateway's disk or push
- * another's lines out. A file is opened for each line, so an operator may move it away at any time.
+ * another's lines out. Lines that wait together share one write and one sync. A file is opened for each
+ * write, so an operator may move it away at any time.
  */
 public final class AccessLog implements AutoCloseable {
     public static final long MAX_FILE_BYTES = 64 << 20;
@@ -28,9 +34,15 @@ public final class AccessLog implements AutoCloseable {
     private final Path signatures;
     private final Path requests;
     private final long maxFileBytes;
-    private final Map<String, Object> callerLocks = new ConcurrentHashMap<>();
+    private final Batcher<byte[], Boolean> signatureLines = new Batcher<>(this::writeSignatures);
+    private final Map<String, Batcher<byte[], Boolean>> requestLines = new ConcurrentHashMap<>();
+    private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private final AtomicLong failures = new AtomicLong();
-    private volatile boolean closed;
+    private boolean closed;
+
+    private interface Write {
+        void run() throws IOException;
+    }
 
     public AccessLog(Path folder, long maxFileBytes) {
         signatures = folder.resolve("signatures");
@@ -40,33 +52,15 @@ public final class AccessLog implements AutoCloseable {
 
     /** Returns whether the line is on disk. If it is not, the signature must be thrown away. */
     public boolean signature(JsonNode line) {
-        Path file = signatures.resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl");
-        try (RandomAccessFile out = appendSignature(file, bytesOf(line))) {
-            out.getFD().sync();
-            return true;
-        } catch (IOException e) {
-            failed(file, e);
-            return false;
-        }
+        return signatureLines.submit(bytesOf(line)).join();
     }
 
     /** A request is served even if its line cannot be written, and the failure is counted. */
     public void request(ApiCaller caller, JsonNode line) {
-        Path file = requests.resolve(caller.name() + ".jsonl");
-        byte[] bytes = bytesOf(line);
-        synchronized (callerLocks.computeIfAbsent(caller.name(), _ -> new Object())) {
-            if (closed) {
-                return;
-            }
-            try {
-                if (file.toFile().length() >= maxFileBytes) {
-                    Files.move(file, Path.of(file + ".1"), StandardCopyOption.ATOMIC_MOVE);
-                }
-                append(file, bytes).close();
-            } catch (IOException e) {
-                failed(file, e);
-            }
-        }
+        var _ = requestLines
+                .computeIfAbsent(caller.name(), name -> new Batcher<>(lines -> writeRequests(name, lines)))
+                .submit(bytesOf(line))
+                .join();
     }
 
     public long failures() {
@@ -75,24 +69,59 @@ public final class AccessLog implements AutoCloseable {
 
     /** Waits for the lines that are being written. Requests that end later leave no line, as after a kill. */
     @Override
-    public synchronized void close() {
-        closed = true;
-        for (Object lock : callerLocks.values()) {
-            synchronized (lock) {
-                callerLocks.values().remove(lock);
+    public void close() {
+        closing.writeLock().lock();
+        try {
+            closed = true;
+        } finally {
+            closing.writeLock().unlock();
+        }
+    }
+
+    private boolean writeSignatures(List<byte[]> lines) {
+        Path file = signatures.resolve(LocalDate.now(ZoneOffset.UTC) + ".jsonl");
+        return unlessClosed(file, lines.size(), () -> {
+            try (RandomAccessFile out = append(file, lines)) {
+                out.getFD().sync();
             }
+        });
+    }
+
+    private boolean writeRequests(String caller, List<byte[]> lines) {
+        Path file = requests.resolve(caller + ".jsonl");
+        return unlessClosed(file, lines.size(), () -> {
+            for (int first = 0, end = 0; first < lines.size(); first = end) {
+                long length = file.toFile().length();
+                if (length >= maxFileBytes) {
+                    Files.move(file, Path.of(file + ".1"), StandardCopyOption.ATOMIC_MOVE);
+                    length = 0;
+                }
+                for (; end < lines.size() && length < maxFileBytes; end++) {
+                    length += lines.get(end).length;
+                }
+                append(file, lines.subList(first, end)).close();
+            }
+        });
+    }
+
+    /** Returns whether the write was made, and succeeded. */
+    private boolean unlessClosed(Path file, int lines, Write write) {
+        closing.readLock().lock();
+        try {
+            if (!closed) {
+                write.run();
+            }
+            return !closed;
+        } catch (IOException e) {
+            failures.addAndGet(lines);
+            log.warn("access log", () -> "cannot write " + file + ": " + e + ". Make room, or mend the disk");
+            return false;
+        } finally {
+            closing.readLock().unlock();
         }
     }
 
-    /** Appends under the lock. The caller syncs outside it, so that the file system can merge concurrent syncs. */
-    private synchronized RandomAccessFile appendSignature(Path file, byte[] line) throws IOException {
-        if (closed) {
-            throw new IOException("the gateway has stopped");
-        }
-        return append(file, line);
-    }
-
-    private static RandomAccessFile append(Path file, byte[] line) throws IOException {
+    private static RandomAccessFile append(Path file, List<byte[]> lines) throws IOException {
         if (Files.notExists(file)) {
             create(file);
         }
@@ -104,7 +133,11 @@ public final class AccessLog implements AutoCloseable {
             if (last != -1 && last != '\n') {
                 out.write('\n');
             }
-            out.write(line);
+            var buffered = new BufferedOutputStream(Channels.newOutputStream(out.getChannel()));
+            for (byte[] line : lines) {
+                buffered.write(line);
+            }
+            buffered.flush();
             return out;
         } catch (IOException e) {
             out.close();
@@ -122,10 +155,5 @@ public final class AccessLog implements AutoCloseable {
 
     private static byte[] bytesOf(JsonNode line) {
         return (line + "\n").getBytes(StandardCharsets.UTF_8);
-    }
-
-    private void failed(Path file, IOException e) {
-        failures.incrementAndGet();
-        log.warn("access log", () -> "cannot write " + file + ": " + e + ". Make room, or mend the disk");
     }
 }

@@ -1,5 +1,6 @@
 package granary.gateway.access;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,7 +17,14 @@ public final class MemoryBudget {
 
     private static final long MAX_SMALL_BYTES = 8 << 20;
 
+    /** Requests that can wait leave this much of their caller's share to those that cannot, such as its single payments. */
+    private static final long LEFT_BY_WAITERS_BYTES = 16 << 20;
+
+    private static final int MAX_WAITING = 1024;
+    private static final Duration STALL = Duration.ofSeconds(1);
+
     private final Map<String, Long> held = new HashMap<>();
+    private final CallerQueues queues = new CallerQueues(new FairConcurrencyLimit(MAX_WAITING), STALL);
     private long freeBytes;
 
     /** What one request holds, which is nothing at first. */
@@ -30,10 +38,27 @@ public final class MemoryBudget {
 
         /** Returns whether the request now holds this much in all. It may always hold less than before. */
         public boolean tryResize(long wantedBytes) {
+            boolean shrinks = wantedBytes < bytes;
+            boolean resized = tryResize(wantedBytes, 0);
+            if (shrinks) {
+                queues.serve();
+            }
+            return resized;
+        }
+
+        /** Grows to this much, and waits for that while its caller's earlier requests make room. */
+        public boolean growInTurn(long wantedBytes, Duration patience) {
+            return wantedBytes <= bytes
+                    || queues.await(caller, () -> tryResize(wantedBytes, LEFT_BY_WAITERS_BYTES), patience);
+        }
+
+        private boolean tryResize(long wantedBytes, long spareBytes) {
             synchronized (MemoryBudget.this) {
                 long othersBytes = held.getOrDefault(caller, 0L) - bytes;
                 long leftBytes = freeBytes + bytes - wantedBytes;
-                boolean fair = othersBytes + wantedBytes <= (othersBytes == 0 ? ALONE_TIMES_FREE : 2) * leftBytes;
+                boolean fair = othersBytes == 0
+                        ? wantedBytes <= ALONE_TIMES_FREE * leftBytes
+                        : othersBytes + wantedBytes + spareBytes <= 2 * (leftBytes - spareBytes);
                 boolean crowds = wantedBytes > MAX_SMALL_BYTES && leftBytes < KEPT_FOR_SMALL_BYTES;
                 if (wantedBytes > bytes && (crowds || !fair)) {
                     return false;

@@ -50,7 +50,7 @@ final class OutcomeJson {
     static ObjectNode withReceipt(Answer answer, Optional<Transaction> transaction, Genesis genesis) {
         ObjectNode json = proven(answer, transaction);
         if (answer instanceof Answer.Saved saved && transaction.isPresent()) {
-            json.set("receipt", Json.tree(new ReceiptFile(transaction.get(), saved.proof()).toJson(genesis)));
+            json.set("receipt", new ReceiptFile(transaction.get(), saved.proof()).toTree(genesis));
             if (answer instanceof Answer.Settled) {
                 putOpenedAccounts(json, transaction.get());
             }

@@ -2,27 +2,65 @@ package granary.gateway.api;
 
 import granary.client.AccountFinder;
 import granary.client.GranaryClient;
+import granary.client.keys.PaymentKeys;
 import granary.client.sign.Wallet;
+import granary.gateway.access.Batcher;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Layer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Finds the asset and the signing keys of each payer in a request. Keys can be changed from anywhere, so none is
- * remembered from one request to the next.
+ * remembered from one request to the next. A caller's requests that wait together share their reads, all of which are sent
+ * after those requests began. This class is thread-safe.
  */
-record PayerReader(GranaryClient client, Wallet wallet, AssetScaleCache scales) {
+final class PayerReader {
+    private final GranaryClient client;
+
+    /** It has a thread and links of its own, so these reads wait behind neither receipts nor callers' reads. */
+    private final GranaryClient reader;
+
+    private final AccountFinder finder;
+    private final Wallet wallet;
+    private final AssetScaleCache scales;
+    private final Map<Sharers, Batcher<Wanted, Map<Long, Account>>> batchers = new ConcurrentHashMap<>();
+
+    /** A payment waits neither for another caller's payers, nor for the thousands of its own caller's bulks. */
+    private record Sharers(String caller, boolean bulk) {}
+
+    private record Wanted(List<Long> numbers, Supplier<Duration> timeLeft) {}
+
     /** The signers are those that the wallet has, which may be fewer than the threshold. */
     record Payer(AssetId asset, int scale, List<Signer> signers, int threshold) {}
 
+    PayerReader(GatewayServices services, Wallet wallet, AssetScaleCache scales) {
+        client = services.client();
+        reader = GranaryClient.connect(
+                services.runtime(),
+                services.verifier(),
+                services.member(),
+                services.clientKey(),
+                node -> node.layer() == Layer.EXECUTION);
+        finder = new AccountFinder(reader);
+        this.wallet = wallet;
+        this.scales = scales;
+    }
+
     /** Throws unless every payer exists. */
     Map<Long, Payer> of(List<Long> numbers, ApiCall call) {
-        Map<Long, Account> present = new AccountFinder(client).find(numbers, call::timeLeft);
+        Map<Long, Account> present = read(numbers, call);
         var payers = new HashMap<Long, Payer>();
         for (long number : numbers) {
             Account account = present.get(number);
@@ -32,6 +70,34 @@ record PayerReader(GranaryClient client, Wallet wallet, AssetScaleCache scales) 
             payers.computeIfAbsent(number, _ -> payer(account, call));
         }
         return payers;
+    }
+
+    private Map<Long, Account> read(List<Long> numbers, ApiCall call) {
+        try {
+            return batchers.computeIfAbsent(
+                            new Sharers(call.callerName(), numbers.size() > 1), _ -> new Batcher<>(this::readAll))
+                    .submit(new Wanted(numbers, PaymentKeys.within(call.timeLeft())))
+                    .orTimeout(call.timeLeft().toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof TimeoutException
+                    ? Problem.UNANSWERED.because("no executor proved a fresh answer"
+                            + reader.obstacle().map(words -> ". " + words).orElse(""))
+                    : e;
+        }
+    }
+
+    private Map<Long, Account> readAll(List<Wanted> batch) {
+        Duration longest = batch.stream()
+                .map(each -> each.timeLeft.get())
+                .max(Duration::compareTo)
+                .orElseThrow();
+        reader.raiseFloor(client.floor());
+        Map<Long, Account> found = finder.find(
+                batch.stream().flatMap(each -> each.numbers.stream()).toList(), PaymentKeys.within(longest));
+        // A mistake that these accounts show is judged against the key log at this floor.
+        client.raiseFloor(reader.floor());
+        return found;
     }
 
     private Payer payer(Account account, ApiCall call) {

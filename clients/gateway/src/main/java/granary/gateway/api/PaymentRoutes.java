@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 public final class PaymentRoutes implements RouteGroup {
     private static final int MAX_IN_BULK = 10_000;
     private static final int MAX_WITH_PROOFS = 1000;
+    private static final int MIN_TRANSFER_BYTES = "{'from':0,'to':1,'amount':'1'},".length();
     private static final String NOT_AFTER = "not_after";
     private static final String TRANSFERS = "transfers";
 
@@ -41,13 +42,15 @@ public final class PaymentRoutes implements RouteGroup {
 
     public PaymentRoutes(GatewayServices services, Wallet wallet, AssetScaleCache scales, RouteFile routeFile) {
         this.services = services;
-        means = new SigningMeans(services, wallet, scales, routeFile);
+        means = new SigningMeans(services, wallet, scales, new PayerReader(services, wallet, scales), routeFile);
     }
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.post("/v1/transfers", admission.admit(RequestClass.SIGNING, this::transfer, "wait"));
-        routes.post("/v1/transfers/bulk", admission.admit(RequestClass.BULK, this::bulk, "wait", "proofs"));
+        routes.post(
+                "/v1/transfers/bulk",
+                admission.admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, this::bulk, "wait", "proofs"));
         routes.post("/v1/operations", admission.admit(RequestClass.SIGNING, this::operations, "wait"));
     }
 
@@ -97,8 +100,10 @@ public final class PaymentRoutes implements RouteGroup {
         if (keys.old().isEmpty()) {
             var _ = key.text();
         }
-        RequestFields fields =
-                call.body(Stream.concat(known.stream(), Stream.of(NOT_AFTER)).toList());
+        List<String> names = Stream.concat(known.stream(), Stream.of(NOT_AFTER)).toList();
+        RequestFields fields = known.contains(TRANSFERS)
+                ? call.bodyInTurn(names, length -> mostMemoryForBulk(call, length))
+                : call.body(names);
         call.holdWithBody(memoryFor(call, fields.json()));
         // No body is valid for two routes, so the body alone tells one request from another.
         Fingerprint fingerprint = keys.names().fingerprint(HashDomain.LEAF.hash(Json.canonical(fields.json())));
@@ -134,10 +139,20 @@ public final class PaymentRoutes implements RouteGroup {
         return services.requestKeys().status(call.idempotencyKey(), call::timeLeft) instanceof RequestState.Unused;
     }
 
-    /** An operation names up to two accounts, and a proof in an answer is held as bytes, as text and as bytes again. */
+    private static long mostMemoryForBulk(ApiCall call, int bodyBytes) {
+        int transfers = Math.min(bodyBytes / MIN_TRANSFER_BYTES, MAX_IN_BULK);
+        return Math.max(memoryFor(call, transfers, 0), memoryFor(call, Math.min(transfers, MAX_WITH_PROOFS), 0));
+    }
+
     private static long memoryFor(ApiCall call, JsonNode body) {
-        int transfers = Math.min(body.path(TRANSFERS).size(), MAX_IN_BULK);
-        int operations = Math.min(body.path("operations").size(), TransactionBody.MAX_OPERATIONS);
+        return memoryFor(
+                call,
+                Math.min(body.path(TRANSFERS).size(), MAX_IN_BULK),
+                Math.min(body.path("operations").size(), TransactionBody.MAX_OPERATIONS));
+    }
+
+    /** An operation names up to two accounts, and a proof in an answer is held as bytes, as text and as bytes again. */
+    private static long memoryFor(ApiCall call, int transfers, int operations) {
         boolean proven = call.query("proofs").equals(Optional.of("true")) && transfers <= MAX_WITH_PROOFS;
         return MemoryCosts.ofPayments(transfers, 2L * operations + (proven ? 3L * transfers : 0));
     }

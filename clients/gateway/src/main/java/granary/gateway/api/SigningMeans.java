@@ -7,13 +7,10 @@ import granary.gateway.http.ApiCall;
 import granary.protocol.genesis.Genesis;
 
 /** The keys and the routes with which the gateway signs payments. */
-record SigningMeans(GatewayServices services, Wallet wallet, AssetScaleCache scales, RouteFile routes) {
+record SigningMeans(
+        GatewayServices services, Wallet wallet, AssetScaleCache scales, PayerReader payers, RouteFile routes) {
     Genesis genesis() {
         return services.genesis();
-    }
-
-    PayerReader payers() {
-        return new PayerReader(services.client(), wallet, scales);
     }
 
     PaymentRouter router(ApiCall call) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.util.Fields;
@@ -229,6 +230,21 @@ public final class ApiCall {
     public RequestFields body(List<String> known) {
         byte[] body = bodyBytes(Problem.BAD_JSON);
         holdWithBody(0);
+        return new RequestFields(Json.parse(body, timeLeft()), known);
+    }
+
+    /**
+     * Reads a body that will need much memory, and queues for all of it before parsing. Requests that each held a part
+     * of what they need could keep each other waiting.
+     *
+     * @param mostBytes gives, from the body's length, the most that {@link #holdWithBody} will be asked for
+     */
+    public RequestFields bodyInTurn(List<String> known, IntToLongFunction mostBytes) {
+        byte[] body = bodyBytes(Problem.BAD_JSON);
+        share.hold(body.length);
+        share.holdInTurn(
+                MemoryCosts.ofJson(body.length) + mostBytes.applyAsLong(body.length),
+                timeLeft().dividedBy(2));
         return new RequestFields(Json.parse(body, timeLeft()), known);
     }
 

@@ -19,6 +19,8 @@ import org.eclipse.jetty.io.EndPoint;
  * the limit, so some connection is always idle.
  */
 public final class ConnectionTable implements Connection.Listener {
+    public static final int USUAL_LIMIT = 8192;
+
     private final int limit;
     private final Map<EndPoint, String> owners = new HashMap<>();
     private final Map<String, SequencedSet<EndPoint>> idle = new HashMap<>();

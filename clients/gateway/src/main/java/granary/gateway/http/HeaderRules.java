@@ -16,9 +16,10 @@ public final class HeaderRules {
 
     private HeaderRules() {}
 
-    /** Jetty would put a connection's earlier header in place of one that differs only in case, as tokens may. */
+    /** Jetty would put a connection's earlier header in place of one that differs only in case, as tokens may. Its cache also takes 100 kB for each connection. */
     public static void applyTo(HttpConfiguration http) {
         http.setHeaderCacheCaseSensitive(true);
+        http.setHeaderCacheSize(0);
     }
 
     /** Javalin decodes the query in the body's charset, and drops every parameter if it does not know that one. */

@@ -20,6 +20,9 @@ public record IdempotencyKey(Optional<String> parsed, List<String> oldSpellings)
     /** A proxy makes this of a header that was sent twice. Some leave out the space, but {@code 1,1} is a likely key. */
     private static final Pattern JOINED = Pattern.compile("(.+?)(?:, \\1)+|(.{8,}?)(?:,\\2)+");
 
+    private static final Pattern QUOTED = Pattern.compile("^\"(.*)\"$");
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(.)");
+    private static final Pattern NEEDS_ESCAPE = Pattern.compile("[\"\\\\]");
     private static final int MAX_HEADER_CHARS = 512;
 
     /** Throws if no release could have accepted the header. */
@@ -27,13 +30,15 @@ public record IdempotencyKey(Optional<String> parsed, List<String> oldSpellings)
         if (header.length() > MAX_HEADER_CHARS) {
             throw malformed();
         }
-        String unquoted = header.replaceFirst("^\"(.*)\"$", "$1");
+        String unquoted = QUOTED.matcher(header).replaceFirst("$1");
         Optional<String> key;
         if (header.startsWith("\"")) {
-            key = Optional.of(unquoted.replaceAll("\\\\(.)", "$1"))
+            key = Optional.of(ESCAPE.matcher(unquoted).replaceAll("$1"))
                     .filter(_ -> STRING.matcher(header).matches());
         } else {
-            key = Optional.of(header).filter(JOINED.asMatchPredicate().negate());
+            key = Optional.of(header)
+                    .filter(_ ->
+                            !(header.contains(",") && JOINED.matcher(header).matches()));
         }
         return of(key, unquoted);
     }
@@ -52,7 +57,9 @@ public record IdempotencyKey(Optional<String> parsed, List<String> oldSpellings)
         Optional<String> valid = key.filter(KEY.asMatchPredicate());
         List<String> old = Stream.concat(
                         Stream.of(asItWasRead),
-                        valid.stream().flatMap(text -> Stream.of(text, text.replaceAll("[\"\\\\]", "\\\\$0"))))
+                        valid.stream()
+                                .flatMap(text -> Stream.of(
+                                        text, NEEDS_ESCAPE.matcher(text).replaceAll("\\\\$0"))))
                 .filter(KEY.asMatchPredicate())
                 .distinct()
                 .toList();

@@ -17,10 +17,12 @@ import java.util.regex.Pattern;
 public record OriginPolicy(Set<String> names, Set<String> origins) {
     private static final Pattern ADDRESS = Pattern.compile("localhost|[0-9.]+|\\[[0-9a-f:.]+]");
 
+    private static final Pattern PORT = Pattern.compile(":[0-9]+$");
+
     /** Runs before every request, including one for a static file. */
     void inspect(Context context) {
         context.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
-        String name = host(context).replaceFirst(":[0-9]+$", "");
+        String name = PORT.matcher(host(context)).replaceFirst("");
         // In DNS rebinding, a page points its own name at this address and counts as the same origin. The Host header
         // still has that name.
         if (!ADDRESS.matcher(name).matches() && !names.contains(name)) {

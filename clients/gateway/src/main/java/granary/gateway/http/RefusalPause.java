@@ -11,7 +11,8 @@ import java.util.concurrent.Semaphore;
  * that ask again at once would take it all. By then the request holds no place and none of the budget of memory.
  */
 final class RefusalPause {
-    private static final Duration PAUSE = Duration.ofSeconds(1);
+    /** The time that the request has spent in a queue counts towards this. */
+    static final Duration PAUSE = Duration.ofSeconds(1);
 
     /** A request that pauses holds a thread, even once its connection has been closed. Any more are answered at once. */
     private static final int MAX_PAUSING = 2048;
@@ -20,12 +21,14 @@ final class RefusalPause {
 
     Handler around(Handler handler) {
         return context -> {
+            long beganNanos = System.nanoTime();
             try {
                 handler.handle(context);
             } catch (ProblemException refusal) {
                 if (refusal.is(Problem.BUSY)) {
-                    pause(Collections.min(
-                            List.of(PAUSE, ApiCall.timeLeft(context).dividedBy(2))));
+                    pause(Collections.min(List.of(
+                            PAUSE.minusNanos(System.nanoTime() - beganNanos),
+                            ApiCall.timeLeft(context).dividedBy(2))));
                 }
                 throw refusal;
             }

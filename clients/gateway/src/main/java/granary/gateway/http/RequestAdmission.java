@@ -1,8 +1,10 @@
 package granary.gateway.http;
 
+import granary.client.keys.PaymentKeys;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.ApiCaller;
 import granary.gateway.access.Authenticator;
+import granary.gateway.access.CallerQueues;
 import granary.gateway.access.DiskReserve;
 import granary.gateway.access.FairConcurrencyLimit;
 import granary.gateway.access.MemoryBudget;
@@ -31,15 +33,20 @@ import tools.jackson.databind.JsonNode;
  * the memory that they hold. Every request passes through it, and is logged and counted here.
  */
 public final class RequestAdmission {
+    /** A request that waits for a place holds a thread and its head, even once its connection has been closed. */
+    private static final int MAX_QUEUED = 3072;
+
     private final Authenticator authenticator;
     private final OriginPolicy browsers;
     private final ConnectionTable connections;
     private final AccessLog log;
     private final DiskReserve disk;
     private final MemoryBudget memory = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
+    private final FairConcurrencyLimit roomInQueues = new FairConcurrencyLimit(MAX_QUEUED);
     private final RefusalPause refusals = new RefusalPause();
     private final StrangerLimits strangers;
     private final RequestMetrics metrics = new RequestMetrics();
+    private final Map<RequestClass, CallerQueues> queues = new EnumMap<>(RequestClass.class);
     private final Map<RequestClass, FairConcurrencyLimit> places = new EnumMap<>(RequestClass.class);
 
     /** Half of each class's places may go to requests that depend on other banks, which share them as callers do. */
@@ -78,6 +85,8 @@ public final class RequestAdmission {
     public Handler admit(RequestClass requestClass, Action action, String... parameters) {
         FairConcurrencyLimit shared =
                 places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));
+        CallerQueues queue =
+                queues.computeIfAbsent(requestClass, _ -> new CallerQueues(roomInQueues, RefusalPause.PAUSE));
         OwnerPlaces owners = ownersPlaces.computeIfAbsent(requestClass, _ -> new OwnerPlaces(requestClass.atOnce / 2));
         return refusals.around(context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
@@ -89,9 +98,10 @@ public final class RequestAdmission {
             }
             ApiCaller caller = notes.caller();
             EndPoint connection = connectionOf(context);
-            if (!shared.tryTake(caller.name())
-                    && !shared.takeInTurn(
-                            caller.name(), ApiCall.timeLeft(context).dividedBy(2))) {
+            Supplier<Duration> patience =
+                    PaymentKeys.within(ApiCall.timeLeft(context).dividedBy(2));
+            if (!shared.takeInTurn(caller.name(), patience.get())
+                    && !queue.await(caller.name(), () -> shared.tryTake(caller.name()), patience.get())) {
                 throw Problem.BUSY.because(
                         "this caller has its share of the " + requestClass.atOnce + " served at once");
             }
@@ -113,10 +123,21 @@ public final class RequestAdmission {
                 ResponseBody.deliver(context);
             } finally {
                 shared.giveBack(caller.name());
+                queue.serve();
                 connections.endServing(connection, caller);
                 metrics.served(requestClass, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
             }
         });
+    }
+
+    /** Wraps an action as a request of the small class if its stated length fits that, and otherwise of the large one. */
+    public Handler admitByLength(RequestClass small, RequestClass large, Action action, String... parameters) {
+        Handler asSmall = admit(small, action, parameters);
+        Handler asLarge = admit(large, action, parameters);
+        return context -> {
+            long length = context.req().getContentLengthLong();
+            (length >= 0 && length <= small.maxBodyBytes ? asSmall : asLarge).handle(context);
+        };
     }
 
     /**

@@ -23,11 +23,13 @@ public enum RequestClass {
     STREAMING(Permission.READ, 96, 0, 1 << 20),
     DRAFTING(Permission.READ, 48, 1 << 20, 2 << 20),
     /** Requests to submit transactions that others have signed. The largest takes 11 kB in base64. */
-    CARRYING(Permission.SEND, 192, 64 << 10, 128 << 10),
+    CARRYING(Permission.SEND, 1536, 64 << 10, 128 << 10),
     /** Requests to sign other members' payments by this member's routes. */
     ROUTING(Permission.ROUTE, 96, 2 << 20, 1 << 20),
-    SIGNING(Permission.SIGN, 768, 64 << 10, 128 << 10),
+    SIGNING(Permission.SIGN, 3072, 64 << 10, 128 << 10),
     SIGNING_DRAFTS(Permission.SIGN, 24, 1 << 20, 2 << 20),
+    /** Bulks that state their length, and are short. Each waits for two blocks, so it takes many to keep the ledger busy. */
+    SMALL_BULK(Permission.SIGN, 384, 64 << 10, 128 << 10),
     BULK(Permission.SIGN, 12, 4 << 20, 4 << 20),
     FILES(Permission.SIGN, 8, Pain001.MAX_BYTES, 4 << 20);
 

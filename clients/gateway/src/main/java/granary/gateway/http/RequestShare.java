@@ -3,6 +3,7 @@ package granary.gateway.http;
 import granary.gateway.access.MemoryBudget;
 import granary.gateway.access.OwnerPlaces;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -32,6 +33,13 @@ public final class RequestShare implements AutoCloseable {
     /** Does the same, but ends the request if it may not. */
     public void hold(long bytes) {
         if (!tryHold(bytes)) {
+            throw noMemory();
+        }
+    }
+
+    /** Does the same, but first waits for its caller's other requests to make room. */
+    void holdInTurn(long bytes, Duration patience) {
+        if (!memory.growInTurn(baseBytes + bytes, patience)) {
             throw noMemory();
         }
     }

@@ -3,11 +3,16 @@ package granary.gateway.access;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.IntNode;
@@ -32,6 +37,33 @@ class AccessLogTest {
     }
 
     @Test
+    void eachOfManySignaturesIsInTheFileOnceWhenItsCallReturns() {
+        var log = new AccessLog(dir, 100);
+
+        assertThat(IntStream.range(0, 200)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(
+                                200,
+                                line -> log.signature(IntNode.valueOf(line))
+                                        ? Collections.frequency(signatureLines(), line.toString())
+                                        : 0)))
+                .hasSize(200)
+                .containsOnly(1);
+    }
+
+    @Test
+    void noneOfManySignaturesCountsIfTheirFileCannotBeWritten() throws IOException {
+        Files.createFile(dir.resolve("signatures"));
+        var log = new AccessLog(dir, 100);
+
+        assertThat(IntStream.range(0, 200)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(200, line -> log.signature(IntNode.valueOf(line)))))
+                .containsOnly(false);
+        assertThat(log.failures()).isEqualTo(200);
+    }
+
+    @Test
     void halfALineFromAPowerCutDoesNotSpoilTheNext() throws IOException {
         var log = new AccessLog(dir, 100);
         log.request(ApiCaller.OPERATOR, IntNode.valueOf(1));
@@ -40,5 +72,13 @@ class AccessLogTest {
         log.request(ApiCaller.OPERATOR, IntNode.valueOf(2));
 
         assertThat(Files.readAllLines(file)).containsExactly("1", "{\"ti", "2");
+    }
+
+    private List<String> signatureLines() {
+        try (Stream<Path> files = Files.list(dir.resolve("signatures"))) {
+            return files.flatMap(file -> Assertions.linesOf(file).stream()).toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

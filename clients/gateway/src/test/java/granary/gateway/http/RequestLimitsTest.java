@@ -12,14 +12,11 @@ class RequestLimitsTest {
     private static final long HEAP_MIB = 1024;
 
     @Test
-    void theBodiesOfAllRequestsFitInTheHeap() {
-        long bodyBytes = Stream.of(RequestClass.values())
-                .mapToLong(requests -> (long) requests.atOnce * requests.maxBodyBytes)
-                .sum();
-
-        assertThat(2 * bodyBytes >> 20)
-                .as("MiB that the bodies can take, each with only one parsed copy of its own size")
-                .isLessThan(HEAP_MIB);
+    void someConnectionIsAlwaysIdle() {
+        assertThat(Stream.of(RequestClass.values())
+                        .mapToInt(requests -> requests.atOnce)
+                        .sum())
+                .isLessThan(ConnectionTable.USUAL_LIMIT - 512);
     }
 
     @Test

@@ -64,6 +64,10 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
     }
 
     public String toJson(Genesis genesis) {
+        return toTree(genesis).toPrettyString() + "\n";
+    }
+
+    public ObjectNode toTree(Genesis genesis) {
         Receipt receipt = receipt();
         ObjectNode json = ProofJson.begin(FORMAT, genesis)
                 .put("id", transaction.key().id().toString())
@@ -93,7 +97,7 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) {
                 .put("block", HEX.formatHex(receipt.block().encode()))
                 .put("seal", HEX.formatHex(receipt.seal().encode()));
         proof.displacement().ifPresent(executors -> parts.put("displacement", HEX.formatHex(executors.encode())));
-        return json.toPrettyString() + "\n";
+        return json;
     }
 
     private ReceiptFile verify(Verifier verifier) {

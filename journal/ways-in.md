@@ -1,0 +1,50 @@
+# The speed of the ways in
+
+On 4/4/4 a gateway carried about 1,000 single payments a second, and fewer in bulks from 256 callers than from 8. The TypeScript client made 190 payments a second, and a
+statement of 100,000 entries took 7 to 18 s. Figures outside "Measured" are single runs on a shared machine of 32 cores, at a load of 10 to 30, with 10,000 accounts and Zipf payers.
+
+## The gateway
+
+| Step | Why | Singles a second | Bulks of 100 from 256 callers |
+|---|---|---:|---:|
+| Before | | 2,200 from 512 callers, at 2.6 ms of CPU | 1,843 from 8, at 1.3 ms a payment |
+| More places, queues, shared reads of payers, one sync for many lines of the log, and derived keys kept | These were built together, since each alone leaves another as the limit | 7,100 from 2,048, at 0.6 ms | 19,000 to 29,000, at 0.12 to 0.2 ms |
+| A proof of one record is checked on the client's thread if its seal is known and the worker is busy | The two hand-overs cost more than the path. A read had taken 150 µs of that thread and 57 of a worker | no change | no change; it is for scattered payers |
+| Ranges that were worth reading are remembered | A round was five round trips in a row. A bulk's wait for its payers fell from 340 ms to 80 | | 30,000 |
+| A second client for those reads | They waited behind receipts. 80 ms fell to 47 | | 34,000 |
+
+**Places were the first limit.** Eight bulks of 100 that each wait 400 ms are 2,000 a second, whatever the processors do. More callers got less because each refusal was held for a second,
+while the place that it wanted stood empty. Now a request over its share waits in its caller's own queue. It stays only while that queue moves, so a stalled gateway still says 429 after a second.
+
+**A bulk queues for all its memory before it is parsed.** Requests that each held a tree and waited for the rest could fill a share and all stand still.
+Charging by the stated length before the body comes would let a stalled body hold 100 MB for nothing. Weighing places by length was dropped on paper: references treble a body, but hardly its cost.
+
+**The payers' keys are still read for every request,** by reads that are sent after it began. Remembering keys, and passing a `wrong-key` on along the key's chain, would remove the reads.
+But a bulk whose payer has moved to a key that the gateway lacks would then be sent in part, where it is now refused whole ([B23](bugs/B23-bulk-signed-with-old-keys.md)).
+
+**A bulk still waits for two blocks.** Its transfers must run only if the key is bound to this bulk. A claim can demand that keys are unused, but not that one has a certain use.
+If the transfers went along with the opening, a cancellation, a mistake or another body could win the key while they paid. That needs a new rule in the ledger.
+
+Wrong guesses:
+
+- That reading a range only after 100 single reads, and not 12, would help. It did not: the number of round trips mattered, and not their cost.
+- That such a proof could always be checked at once. `SteadyReadsTest.aNarrowLinkIsNotSwamped` then got 98% of its reads, where it demands all. Offering hedges before the check did not cure that, and the cause
+  was not found. It is probably a thin margin in the hedging, as in [B637](bugs/B637-hedges-on-a-narrow-link.md). Replies on a narrow link find the worker idle, so they now go the old way.
+- That the carrier threads should be limited. With 8 in place of 32, a single payment took 0.6 ms and not 0.8, since fewer threads are woken. But the rate was the same, and a few statements or a hung HSM could then hold them all.
+
+## TypeScript
+
+| Step | Signed and submitted a second | CPU each | `transfer` a second |
+|---|---:|---:|---:|
+| Before | 211 | 6.0 ms | 93 |
+| Node's Ed25519 and `http`; a signature that this process made is not checked again | 840 | 1.5 ms | 703 |
+| Layouts write into one buffer, with no detour through hexadecimal and `bigint`; Node's hash | 1,758 | 0.76 ms | 972 |
+
+All three ran under the profiler. Curve arithmetic was 43% at first, and `fetch` with its streams about 20%, which alone was twice the whole budget.
+Node's check lacks the cofactor, so the client checks the encodings itself, and gives what Node refuses to the portable library. Both ways get the 65 edge cases right.
+What is left is flat: HTTP is about a third, and signatures an eighth.
+
+## Statements
+
+The command built the whole text in memory, copied it twice, and made a JSON object for each row of CSV. It now writes as it goes. JAXB took half of a `camt.053`, and
+writing its 183 MB a quarter. It is now written as text, with no indentation. For 100,000 entries the rows of CSV and JSON were the same as before, and so were the first 200,000 elements of XML.
