@@ -17,7 +17,6 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parent / "nemesis"))
-from forms import pain_001
 from network import write_key
 from ports import reserved_port
 from record import MEMBERS
@@ -74,15 +73,6 @@ class Ledger:
         office = Office(self)
         office.run("route", "add", "--in", way_in, "--out", way_out, "--gateway", self.status["gateway"], "--token-file", out / "route.token").check_returncode()
         self.routes = office.folder / "routes.json"
-
-    def share_classes(self):
-        """Thousands of JVMs will start, so a command and a gateway each leave an archive of their classes."""
-        office, (payer, payee) = Office(self, archive="ArchiveClassesAtExit"), (self.open(2), self.open(0))
-        files = [pain_001(f"{payer}-{number}", {f"{payer}-{number}": [["transfer", payer, payee, 1]]}) for number in range(2)]
-        office.run("pay", office.write(files[0], "xml")).check_returncode()
-        office.serve()
-        request(office.port, office.token, "/v1/payment-files", files[1])
-        office.close()
 
     def granary(self, *words):
         return subprocess.run([GRANARY, *map(str, words), "--json", "--dir", self.folder], check=True, stdout=subprocess.PIPE).stdout
@@ -144,8 +134,7 @@ class Disk:
 class Office:
     """A member's new folder, with its commands and its gateway."""
 
-    def __init__(self, ledger, archive="SharedArchiveFile"):
-        self.archive = archive
+    def __init__(self, ledger):
         self.ledger, self.home, self.gateway = ledger, ledger.out / f"{next(ledger.numbers):05}", None
         self.folder = self.home / "folder"
         self.folder.mkdir(mode=0o700, parents=True)
@@ -161,9 +150,8 @@ class Office:
         return file
 
     def start(self, *words, **streams):
-        sharing = f"-XX:{self.archive}={self.ledger.out}/{'gateway' if words[0] == 'gateway' else 'command'}.jsa"
         environment = {"LD_PRELOAD": self.ledger.out / "failing_disk.so", "SWEEP_PLAN": self.home / "plan", "SWEPT_FOLDER": self.folder,
-                       "GRANARY_JAVA_OPTS": f"-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -Xlog:disable {sharing}"}
+                       "GRANARY_JAVA_OPTS": "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2"}
         return subprocess.Popen([GRANARY, *map(str, words), "--dir", self.folder], env=os.environ | environment, stdin=subprocess.DEVNULL, text=True, **streams)
 
     def run(self, *words):
@@ -187,7 +175,7 @@ class Office:
                     break
             time.sleep(0.1)
         self.token = (self.folder / "gateway/token").read_text().strip()
-        # The first read waits for the journal's own checks, whose writes would otherwise count as a payment's.
+        # The first read waits for the gateway's start, whose writes would otherwise count as a payment's.
         request(self.port, self.token, "/v1/accounts/1")
 
     def close(self):
