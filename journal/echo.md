@@ -66,7 +66,7 @@ Three changes lie between the two builds.
 | Report progress when a block is applied, not when it is finished | 2 ms at 50,000. The guess that back-pressure caused the excess there was wrong |
 | The simulator charges half of a block's work before its echoes | About 2 ms at 5,000. **This is a change of the model, not of the product.** It had charged all work at the block's end, and so showed no overlap. In `LedgerCost zipf`, applying took 3.37 µs of thread time for each transfer, and ending the block 3.39 |
 
-The log takes as much disk as an orderer's chain. `HeapRequirement` was not raised for the log's buffers, and the trial of all bounds was not run again.
+The log takes as much disk as an orderer's chain. `HeapRequirement` allows 256 MiB for the log's buffers, by counting their bounds. The trial of all bounds was not run again.
 
 ### On one machine
 

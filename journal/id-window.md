@@ -96,18 +96,19 @@ transfer is about 8 GB for the 120 million transfers of a day.
 
 ## The heap of release 0.3.0, part by part
 
-A replay needs every part of one ledger but the fixed 1,024 MiB a second time, and 128 MiB more.
+A replay needs the ids, keys, accounts and holds a second time, 1 MiB for each member, and 160 MiB more.
 
 | Part | Bytes each | Bounded by | 45 members, 2 million accounts, 70,000 a second |
 |---|---:|---|---:|
 | Ids | 90 | the capacity over 306 s, the reservations' depth, and 1.5 million that are not yet indexed | 1,977 MiB |
 | Payment keys | 24, and their table | the capacity over 300 s, and the reservations' depth | 547 MiB |
-| Accounts | 500 | each member's limit, by default 100,000 | 2,146 MiB |
+| Accounts | 524 | each member's limit, by default 100,000 | 2,249 MiB |
 | Holds | 640 | twice each member's limit, by default 20,000 | 1,099 MiB |
 | The file of founding accounts | 52, and 32 for each further key | genesis | 99 MiB |
-| Working memory | | 1,024 MiB, and 8 for each member | 1,384 MiB |
-| The garbage collector | | a quarter of the rest | 1,813 MiB |
-| One ledger | | | 9,065 MiB |
+| Working memory | | 1,088 MiB, and 8 for each member | 1,448 MiB |
+| The block log | | the sizes of frames and queues | 256 MiB |
+| The garbage collector | | a quarter of the rest | 1,919 MiB |
+| One ledger | | | 9,594 MiB |
 | Uses of keys that wait for the disk | 208 | 1.5 million, and the collector's quarter | 366 MiB |
 | Snapshots that peers are downloading | 1 | each record, for each other executor; and 96 MiB, and the collector's quarter | 211 MiB |
-| **The heap,** with room for a replay | | | **17,587 MiB** |
+| **The heap,** with room for a replay | | | **17,768 MiB** |

@@ -41,9 +41,9 @@ public record HeapRequirement(
 
     /**
      * The heap that is reserved for each account. The worst case is an account with eight keys and the longest asset
-     * code, with its tree nodes and index item.
+     * code, with its tree nodes and its items in both indexes.
      */
-    static final long BYTES_PER_ACCOUNT = 500;
+    static final long BYTES_PER_ACCOUNT = 524;
 
     /**
      * The heap that is reserved for each hold. This includes the hold's place in a queue, and a key index whose runs
@@ -70,13 +70,25 @@ public record HeapRequirement(
     /** This covers a lane's prefetched batches, a member's assets, and its share of the watches and reads. */
     private static final long BYTES_PER_MEMBER = 8L << 20;
 
+    /** The part of {@link #BYTES_PER_MEMBER} that covers a full catalogue and its assets. */
+    private static final long ASSET_BYTES_PER_MEMBER = 1L << 20;
+
     /**
      * The heap that is reserved for everything with a fixed bound. The sum of the fixed bounds, in MiB: what recent
      * blocks changed and the next checkpoints' patches 320, the undo log 192, results that are recent or not yet
      * indexed 160, borrowed watches 96, forwarded pieces 80, blocks on their way in 64, the index's queue and state
-     * sync 112.
+     * sync 112, the register's buffers 32, and the recent uses of keys and the tables for signatures 32.
      */
-    private static final long WORKING_BYTES = 1024L << 20;
+    private static final long WORKING_BYTES = 1088L << 20;
+
+    /**
+     * The heap that is reserved for the block log. In MiB: three frames of blocks that decode to seven times their size 84, smaller
+     * answers 28, segments that are being synced 32 or read 21, and the newest and the queued blocks 77.
+     */
+    private static final long BLOCK_LOG_BYTES = 256L << 20;
+
+    /** A replay needs this much in place of the fixed bounds, for its blocks, its register's buffers and the accounts that the index buffers. */
+    private static final long REPLAY_BYTES = 160L << 20;
 
     /** This covers the undo records that are being saved for a pinned height, and their copies in the write. */
     private static final long PINNED_RUN_BYTES = 96L << 20;
@@ -119,17 +131,20 @@ public record HeapRequirement(
                 + openingBytes
                 + keyBytes
                 + members * BYTES_PER_MEMBER
-                + WORKING_BYTES;
+                + WORKING_BYTES
+                + BLOCK_LOG_BYTES;
         return Math.ceilDiv(liveBytes * 5 / 4, 1 << 20);
     }
 
     /**
      * Returns the whole heap. An executor may have to replay history on a second ledger, for what no peer serves. That takes
-     * everything again but the fixed bounds, and 128 MiB for its blocks and for the accounts that the index buffers.
+     * everything again but the fixed bounds, the block log, the file of founding accounts, and what is held to serve members.
      */
     public long mebibytes() {
+        long neededOnceBytes =
+                WORKING_BYTES + BLOCK_LOG_BYTES + openingBytes + members * (BYTES_PER_MEMBER - ASSET_BYTES_PER_MEMBER);
         return 2 * oneLedgerMebibytes()
-                - ((WORKING_BYTES >> 20) - 128) * 5 / 4
+                - ((neededOnceBytes - REPLAY_BYTES) >> 20) * 5 / 4
                 + pinsMebibytes()
                 + Math.ceilDiv(unwrittenUses * BYTES_PER_USE * 5 / 4, 1 << 20);
     }

@@ -56,11 +56,6 @@ public final class PackedEntries {
         return from(index, MEMBER_OFFSET).u16();
     }
 
-    /** A copy of the entries from {@code first} up to, but not including, {@code end}. */
-    public PackedEntries range(int first, int end) {
-        return new PackedEntries(Bytes.wrap(Arrays.copyOfRange(bytes.array(), starts[first], starts[end])));
-    }
-
     /** The entries' hashes, back to back. */
     byte[] hashes() {
         var hashes = new byte[count() * Hash.BYTES];

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The authenticated state: every record of the ledger, in the Merkle tree that {@link granary.protocol.register}
- * describes. It consists of the leaves' bytes, an index of their keys, and the hashes over them. It changes only when a
+ * describes. It consists of the leaves' bytes, indexes of their keys, and the hashes over them. It changes only when a
  * block ends, so it can be proven, copied and stored while one runs. It is not thread-safe.
  */
 public final class Register {

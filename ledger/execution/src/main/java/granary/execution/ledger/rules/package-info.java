@@ -1,7 +1,7 @@
 /**
- * What each operation does, and why it may be refused. A {@code TransactionContext} tries one transaction's operations
- * on copies, by the {@code TransferRules}, {@code AccountRules}, {@code AssetRules} and {@code HoldRules}. Only if all
- * of them pass does the {@code WorkingState} of the running block change.
+ * What each operation does, and why it may be refused. A {@code TransactionContext} runs one transaction's operations
+ * by the {@code TransferRules}, {@code AccountRules}, {@code AssetRules} and {@code HoldRules}. Unless all of them pass, it
+ * leaves the {@code WorkingState} of the running block as it was.
  */
 @NullMarked
 package granary.execution.ledger.rules;
