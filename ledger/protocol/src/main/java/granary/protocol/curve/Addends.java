@@ -6,17 +6,13 @@ import static granary.protocol.curve.Field.LANES;
  * One curve point in each vector lane, in the form that is cheapest to add to {@link Points}: (y+x)/2, (y-x)/2 and dxy.
  */
 final class Addends {
-    /** The length of a saved point's three numbers, rounded up to whole vectors. */
-static final int ROW_WORDS = 16;
-
-/** A point is saved together with its negation. */
-static final int WORDS = 2 * ROW_WORDS;
+    /** The length of one saved point, which includes -dxy. Its negation is then the same numbers in another order. */
+    static final int WORDS = 4 * VectorLane.WORDS;
 
     final long[] halfSum = Field.zero();
     final long[] halfDifference = Field.zero();
     final long[] dxy = Field.zero();
     private final long[] minusDxy = Field.zero();
-private final Transposer transposer = new Transposer();
 
     /** The points must have z = 1. */
     void set(Points points) {
@@ -32,16 +28,20 @@ private final Transposer transposer = new Transposer();
         VectorLane.save(halfSum, lane, table, start);
         VectorLane.save(halfDifference, lane, table, start + VectorLane.WORDS);
         VectorLane.save(dxy, lane, table, start + 2 * VectorLane.WORDS);
-        VectorLane.save(halfDifference, lane, table, start + ROW_WORDS);
-VectorLane.save(halfSum, lane, table, start + ROW_WORDS + VectorLane.WORDS);
-VectorLane.save(minusDxy, lane, table, start + ROW_WORDS + 2 * VectorLane.WORDS);
+        VectorLane.save(minusDxy, lane, table, start + 3 * VectorLane.WORDS);
     }
 
     /** Each lane gets entry {@code choice / 2}, negated if its choice is odd. Signs are random, so nothing branches on one. */
     void load(long[] table, int[] choices) {
-        long[] columns = transposer.gather(table, choices);
-Field.unpack(halfSum, columns, 0);
-Field.unpack(halfDifference, columns, VectorLane.WORDS * LANES);
-Field.unpack(dxy, columns, 2 * VectorLane.WORDS * LANES);
+        for (int lane = 0; lane < LANES; lane++) {
+            int start = (choices[lane] >> 1) * WORDS;
+            int swap = (choices[lane] & 1) * VectorLane.WORDS;
+            VectorLane.load(halfSum, lane, table, start + swap);
+            VectorLane.load(halfDifference, lane, table, start + VectorLane.WORDS - swap);
+            VectorLane.load(dxy, lane, table, start + 2 * VectorLane.WORDS + swap);
+        }
+        Field.unpack(halfSum);
+        Field.unpack(halfDifference);
+        Field.unpack(dxy);
     }
 }

@@ -60,16 +60,7 @@ final class Field {
         }
     }
 
-    static void unpack(long[] element, long[] packed, int start) {
-for (int at = 0; at < (LIMBS - 1) / 2 * LANES; at += LANES) {
-LongVector pair = LongVector.fromArray(SPECIES, packed, start + at);
-pair.and(LOW_32).intoArray(element, 2 * at);
-pair.lanewise(LSHR, Integer.SIZE).intoArray(element, 2 * at + LANES);
-}
-LongVector.fromArray(SPECIES, packed, start + (LIMBS - 1) / 2 * LANES).intoArray(element, (LIMBS - 1) * LANES);
-}
-
-/**
+    /**
      * Sum and difference share a method, because nearly every formula needs both and each further method lengthens the
      * warm-up.
      */
