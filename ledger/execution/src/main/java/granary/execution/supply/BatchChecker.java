@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes and checks batches in tasks. Ordered batches always go first, and those that are only forwarded never take more
- * than half of the tasks. Batches share a task, because a signature costs a quarter less among 1,300 than among 450, and half
+ * than half of the tasks. Batches share a task, because a signature costs a quarter less among 2,000 than among 450, and half
  * as much as among 90. A forwarded batch therefore waits for company, but only while another task of its kind is running.
  */
 final class BatchChecker {
@@ -41,7 +41,7 @@ final class BatchChecker {
     private static final int MAX_TASKS = 8;
 
     /** A task takes no further batch once it has this much. */
-    private static final int TASK_WEIGHT = BatchHeader.MAX_WEIGHT;
+    private static final int TASK_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
 
     /** The most batches in one task. */
     private static final int TASK_BATCHES = 16;

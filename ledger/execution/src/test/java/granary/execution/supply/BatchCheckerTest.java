@@ -48,7 +48,7 @@ class BatchCheckerTest implements Workers {
     void forwardedBatchesWaitForCompanyOnlyBehindARunningTask() {
         var begunAfterEach = new ArrayList<Integer>();
         for (int batch = 0; batch < 5; batch++) {
-            addUnordered(1, BatchHeader.MAX_WEIGHT / 4);
+            addUnordered(1, BatchHeader.MAX_WEIGHT / 2);
             begunAfterEach.add(begun);
         }
 
