@@ -50,7 +50,7 @@ final class OutcomeJson {
     static ObjectNode withReceipt(Answer answer, Optional<Transaction> transaction, Epoch epoch) {
         ObjectNode json = proven(answer, transaction);
         if (answer instanceof Answer.Saved saved && transaction.isPresent()) {
-            json.set("receipt", Json.tree(new ReceiptFile(transaction.get(), saved.proof()).toJson(epoch)));
+            json.set("receipt", new ReceiptFile(transaction.get(), saved.proof()).toTree(epoch));
             if (answer instanceof Answer.Settled) {
                 putOpenedAccounts(json, transaction.get());
             }

@@ -70,6 +70,10 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) implement
 
     @Override
     public String toJson(Epoch known) {
+        return toTree(known).toPrettyString() + "\n";
+    }
+
+    public ObjectNode toTree(Epoch known) {
         Receipt receipt = receipt();
         ObjectNode json = ProofJson.begin(FORMAT, known)
                 .put("id", transaction.key().id().toString())
@@ -100,7 +104,7 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) implement
                 .put("seal", HEX.formatHex(receipt.seal().encode()));
         proof.displacement().ifPresent(executors -> parts.put("displacement", HEX.formatHex(executors.encode())));
         HandoverFile.putInto(parts, receipt.seal().epoch(), known);
-        return json.toPrettyString() + "\n";
+        return json;
     }
 
     private ReceiptFile verify(Verifier verifier) {

@@ -13,11 +13,13 @@ import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -68,7 +70,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
     TimeoutOption timeout;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (csv && (common.json() || out != null)) {
             throw new SetupException("--csv goes with neither --json nor --out");
         }
@@ -78,10 +80,11 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.memberFor(account))) {
             var file = new StatementFile(fetch(ledger, session));
+            Epoch known = session.client().epoch();
             if (out != null) {
-                write(out, file, ledger.genesis());
+                write(out, file, known);
             } else if (csv || common.json()) {
-                common.printVerbatim(csv ? file.toCsv() : file.toJson(ledger.genesis()));
+                common.printVerbatim(textOf(file, known, csv));
             } else {
                 common.printVerbatim(
                         summary(file.statement()) + "\n\n" + table(file.statement(), ledger.genesis()) + "\n");
@@ -124,16 +127,14 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         return statement;
     }
 
-    private void write(Path path, StatementFile file, Genesis genesis) {
+    private void write(Path path, StatementFile file, Epoch known) {
         boolean camt = hasSuffix(path, ".xml");
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
             AtomicFile.writeOrFail(
-                    path,
-                    Camt053.of(file.statement(), genesis, ibans, System.currentTimeMillis())
-                            .text());
+                    path, Camt053.of(file.statement(), known.genesis(), ibans, System.currentTimeMillis())::writeTo);
         } else {
-            AtomicFile.writeOrFail(path, hasSuffix(path, ".csv") ? file.toCsv() : file.toJson(genesis));
+            AtomicFile.writeOrFail(path, textOf(file, known, hasSuffix(path, ".csv")));
         }
         common.print(
                 file.putSummary(JsonNodeFactory.instance.objectNode())
@@ -141,6 +142,10 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
                         .put("file", path.toString()),
                 summary(file.statement()) + (camt ? "\nThe statement is in " : "\nThe statement and its proof are in ")
                         + path + ".");
+    }
+
+    private static AtomicFile.Text textOf(StatementFile file, Epoch known, boolean csv) {
+        return csv ? text -> file.writeCsv(known, text) : text -> file.writeJson(known, text);
     }
 
     private static TextTable table(AccountStatement statement, Genesis genesis) {

@@ -39,6 +39,11 @@ public final class PackedEntries {
         return starts.length - 1;
     }
 
+    /** Where an entry starts in the {@link #bytes}. */
+    public int start(int index) {
+        return starts[index];
+    }
+
     public Entry get(int index) {
         return Entry.read(from(index, 0));
     }
@@ -49,11 +54,6 @@ public final class PackedEntries {
 
     public int member(int index) {
         return from(index, MEMBER_OFFSET).u16();
-    }
-
-    /** A copy of the entries from {@code first} up to, but not including, {@code end}. */
-    public PackedEntries range(int first, int end) {
-        return new PackedEntries(Bytes.wrap(Arrays.copyOfRange(bytes.array(), starts[first], starts[end])));
     }
 
     /** The entries' hashes, back to back. */
