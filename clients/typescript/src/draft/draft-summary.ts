@@ -2,6 +2,7 @@ import type { Hex } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { memberOfAsset } from '../ledger/asset.ts';
 import { windowOf } from '../ledger/id.ts';
+import { isHistoric } from '../proof/seal.ts';
 import type { Draft } from './draft.ts';
 import { goodsInWords, memberName, sentenceOf } from './operation-descriptions.ts';
 import { type Party, partiesOf } from './parties.ts';
@@ -55,6 +56,9 @@ function cautionsOn({ body, proofBundle }: Draft, parties: readonly Party[]): st
     const proven = instant(proofBundle.oldestMillis);
     cautions.push(`Keys are as proven at ${proven} or later. Yours signs for every account above that it controls.`);
   }
+if (isHistoric(proofBundle.genesis, proofBundle.seals)) {
+cautions.push('WARNING: its proofs are of an epoch that has ended, whose keys could have forged them. If in doubt, have it drafted again.');
+}
   return cautions;
 }
 

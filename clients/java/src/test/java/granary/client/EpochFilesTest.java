@@ -1,5 +1,11 @@
 package granary.client;
 
+import granary.client.trade.Draft;
+import granary.protocol.transaction.Operation;
+import granary.client.trade.ProofBundle;
+import granary.protocol.register.RecordKey;
+import java.util.Set;
+import granary.client.trade.DraftSummary;
 import static granary.client.EpochVectors.FOUNDING;
 import static granary.client.EpochVectors.ROWS;
 import static granary.client.EpochVectors.VECTORS;
@@ -71,6 +77,17 @@ class EpochFilesTest {
             assertThat(verdictOn(text, FOUNDING)).isEqualTo("unproven");
             assertThat(verdictOn(text, reader)).isEqualTo("historic");
         });
+    }
+
+    @Test
+    void aDraftCarriesItsHandoversAndWarnsOnceItsEpochHasEnded() {
+        AccountStatement statement = AccountStatement.read(EpochVectors.row("statement", "epoch-1-present").in());
+        var proofs = new ProofBundle(knowing("first").epoch(), key -> key instanceof RecordKey.OfAccount ? statement.accountProof() : statement.assetProof());
+        String text = Draft.of(proofs, List.of(new Operation.Transfer(4, 4, 1))).toJson().toString();
+
+        assertThat(DraftSummary.of(Draft.read(text, FOUNDING), Set.of()).text()).doesNotContain("WARNING");
+        assertThat(DraftSummary.of(Draft.read(text, knowing("first second")), Set.of()).text()).contains("WARNING: its proofs are of an epoch that has ended");
+        assertThat(Draft.read(text, FOUNDING).toJson().toString()).isEqualTo(text);
     }
 
     private List<String> trueTexts(Epoch writer) {
