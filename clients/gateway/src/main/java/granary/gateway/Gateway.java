@@ -40,10 +40,9 @@ import granary.gateway.keys.KeyReadiness;
 import granary.gateway.keys.RequestKeys;
 import granary.gateway.watch.TransactionArchive;
 import granary.member.node.HostAndPort;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.keys.KeyLog;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
@@ -100,8 +99,10 @@ public final class Gateway implements AutoCloseable {
             int maxConnections,
             Function<GranaryClient, KeyLedger> keyLedger) {
         OperatorToken operator = GatewayData.operatorToken(config);
-        var verifier = new Verifier(credentials.genesis(), Ed25519.SCHEME);
-        var client = GranaryClient.connect(runtime, verifier, credentials.member(), credentials.clientKey());
+        DirectorySource directory = DirectorySource.besideGenesis(credentials.genesis(), credentials.genesisFile())
+                .keptIn(config.directory())
+                .withContacts(config.contacts());
+        var client = GranaryClient.connect(runtime, directory, credentials.member(), credentials.clientKey());
         keys = new KeyLogs(
                 config.keyCache(),
                 keyLedger.apply(client),
@@ -119,7 +120,7 @@ public final class Gateway implements AutoCloseable {
                 new RequestKeys(keys.of(KeyLog.REQUESTS), keys.secret()),
                 new Receipts(
                         client,
-                        new TransactionArchive(runtime, client::verifier, credentials.clientKey()),
+                        new TransactionArchive(runtime, client::directory, credentials.clientKey()),
                         credentials.member()),
                 new FreshReads(client),
                 new OutcomeLookups(client::outcome, credentials.genesis().timing(), InstantSource.system()));

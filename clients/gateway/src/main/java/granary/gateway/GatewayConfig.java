@@ -5,6 +5,7 @@ import granary.gateway.access.Permission;
 import granary.gateway.access.TokenStore;
 import granary.member.node.HostAndPort;
 import granary.member.node.TomlSettings;
+import granary.protocol.membership.Address;
 import granary.runtime.SetupException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
  * @param ibans the table of IBANs, which need not exist
  * @param withoutToken the permission of a caller who shows no token
  * @param behindProxy whether a reverse proxy terminates TLS for the gateway
+ * @param contacts nodes to ask for the present addresses, should none that the gateway knows be left
  */
 public record GatewayConfig(
         HostAndPort listen,
@@ -33,7 +35,8 @@ public record GatewayConfig(
         Set<String> origins,
         Permission withoutToken,
         Optional<TlsFiles> tls,
-        boolean behindProxy) {
+        boolean behindProxy,
+        List<Address> contacts) {
     private static final HostAndPort LOOPBACK = new HostAndPort("127.0.0.1", 7400);
     private static final TomlSettings.Key LISTEN = new TomlSettings.Key("listen", "\"" + LOOPBACK + "\"");
     private static final TomlSettings.Key DATA = new TomlSettings.Key("data", "\"gateway\"");
@@ -43,6 +46,7 @@ public record GatewayConfig(
     private static final TomlSettings.Key CERTIFICATE = new TomlSettings.Key("tls_certificate", "\"gateway.crt\"");
     private static final TomlSettings.Key PRIVATE_KEY = new TomlSettings.Key("tls_key", "\"gateway.key\"");
     private static final TomlSettings.Key PLAIN_HTTP = new TomlSettings.Key("plain_http", "\"loopback\"");
+    private static final TomlSettings.Key CONTACTS = new TomlSettings.Key("contacts", "\"node.example.org:7001\"");
 
     /** The TLS certificate and private key, both in PEM. The issuers' certificates may follow the gateway's own. */
     public record TlsFiles(Path certificate, Path key) {}
@@ -63,10 +67,11 @@ public record GatewayConfig(
                     Set.of(),
                     Permission.NONE,
                     Optional.empty(),
-                    false);
+                    false,
+                    List.of());
         }
         var settings = TomlSettings.read(
-                file, List.of(LISTEN, DATA, NAMES, ORIGINS, READING, CERTIFICATE, PRIVATE_KEY, PLAIN_HTTP));
+                file, List.of(LISTEN, DATA, NAMES, ORIGINS, READING, CERTIFICATE, PRIVATE_KEY, PLAIN_HTTP, CONTACTS));
         Optional<Path> certificate = settings.text(CERTIFICATE).flatMap(settings.checking(CERTIFICATE, dir::resolve));
         Optional<Path> key = settings.text(PRIVATE_KEY).flatMap(settings.checking(PRIVATE_KEY, dir::resolve));
         var config = new GatewayConfig(
@@ -94,7 +99,10 @@ public record GatewayConfig(
                 // "behind-proxy" allows plain HTTP beyond loopback, so that a proxy can end TLS. Off because tokens
                 // would travel in the clear. Turn it on when only that proxy can reach the address. Any gain in speed
                 // was not measured. See journal/gateway-access.md.
-                isSecond(settings, PLAIN_HTTP, "loopback", "behind-proxy"));
+                isSecond(settings, PLAIN_HTTP, "loopback", "behind-proxy"),
+                settings.text(CONTACTS)
+                        .flatMap(settings.checking(CONTACTS, GatewayConfig::addresses))
+                        .orElse(List.of()));
         settings.requireNoMistakes();
         if (certificate.isPresent() != key.isPresent()) {
             throw new SetupException(file + ": give both tls_certificate and tls_key, or neither");
@@ -103,7 +111,8 @@ public record GatewayConfig(
     }
 
     public GatewayConfig listeningAt(HostAndPort address) {
-        return new GatewayConfig(address, data, oldTokenMarks, ibans, names, origins, withoutToken, tls, behindProxy);
+        return new GatewayConfig(
+                address, data, oldTokenMarks, ibans, names, origins, withoutToken, tls, behindProxy, contacts);
     }
 
     public String scheme() {
@@ -127,6 +136,11 @@ public record GatewayConfig(
     /** Returns the folder of the caches of the member's key logs, which may be lost or copied at any time. */
     public Path keyCache() {
         return data.resolve("keys");
+    }
+
+    /** Returns the file in which the gateway keeps the handovers and addresses that it learns. */
+    public Path directory() {
+        return data.resolve("directory");
     }
 
     public Path accessLog() {
@@ -160,6 +174,14 @@ public record GatewayConfig(
             throw new SetupException("there is no folder " + folder + ". Correct the path, mount the disk, or make it");
         }
         return folder;
+    }
+
+    private static List<Address> addresses(String text) {
+        return words(Optional.of(text)).stream()
+                .sorted()
+                .map(HostAndPort::parse)
+                .map(address -> new Address(address.host(), address.port()))
+                .toList();
     }
 
     private static Set<String> words(Optional<String> text) {

@@ -13,6 +13,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.membership.Directory;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
@@ -30,6 +31,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.HostedClient;
 import granary.runtime.monitor.ThrottledLog;
 import java.time.Duration;
@@ -89,10 +91,21 @@ public final class GranaryClient implements AutoCloseable {
     /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. */
     public static GranaryClient connect(
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
+        return connect(runtime, DirectorySource.of(Directory.of(verifier)), member, clientKey, dialed);
+    }
+
+    /** Makes a client that starts from what an earlier one has learnt, so that it finds the nodes after all the founders have gone. */
+    public static GranaryClient connect(ClientRuntime runtime, DirectorySource source, int member, Signer clientKey) {
+        return connect(runtime, source, member, clientKey, node -> node.layer() != Layer.ORDERING);
+    }
+
+    public static GranaryClient connect(
+            ClientRuntime runtime, DirectorySource source, int member, Signer clientKey, Predicate<NodeId> dialed) {
+        Verifier verifier = source.directory().verifier();
         var newest = new AtomicReference<>(verifier);
         var client = new GranaryClient(
                 runtime.host(
-                        verifier.epoch(),
+                        source,
                         clientKey,
                         dialed,
                         host -> new ClientMachine(
@@ -267,6 +280,11 @@ public final class GranaryClient implements AutoCloseable {
     /** Returns the verifier of that {@link #epoch}. */
     public Verifier verifier() {
         return Objects.requireNonNull(newest.get());
+    }
+
+    /** Returns the handovers and addresses that the client has learnt, from which another client can start. */
+    public Directory directory() {
+        return hosted.directory();
     }
 
     /** Returns the highest height that this client has seen saved or read. */

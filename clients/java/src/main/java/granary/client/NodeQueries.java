@@ -42,7 +42,8 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
                         return roots;
                     }
                     MalformedException.require(root.signer() == executor.index(), "a root is another executor's");
-                    Verifier own = verifier.at(verifier.epoch().ofHeight(height).number());
+                    Verifier newest = operator.directory().verifier();
+                    Verifier own = newest.at(newest.epoch().ofHeight(height).number());
                     roots.add(own.execution().attestation(root).orThrow().value());
                 }
                 if (page.isEmpty()) {

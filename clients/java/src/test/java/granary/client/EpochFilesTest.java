@@ -1,11 +1,5 @@
 package granary.client;
 
-import granary.client.trade.Draft;
-import granary.protocol.transaction.Operation;
-import granary.client.trade.ProofBundle;
-import granary.protocol.register.RecordKey;
-import java.util.Set;
-import granary.client.trade.DraftSummary;
 import static granary.client.EpochVectors.FOUNDING;
 import static granary.client.EpochVectors.ROWS;
 import static granary.client.EpochVectors.VECTORS;
@@ -21,16 +15,27 @@ import granary.client.file.PaymentFile;
 import granary.client.file.ProofFile;
 import granary.client.file.ReceiptFile;
 import granary.client.file.StatementFile;
+import granary.client.sign.Wallet;
+import granary.client.trade.Draft;
+import granary.client.trade.DraftSummary;
+import granary.client.trade.ProofBundle;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.register.RecordKey;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.Receipt;
 import granary.protocol.statement.AccountStatement;
+import granary.protocol.transaction.Operation;
 import granary.protocol.verify.Verifier;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -81,12 +86,26 @@ class EpochFilesTest {
 
     @Test
     void aDraftCarriesItsHandoversAndWarnsOnceItsEpochHasEnded() {
-        AccountStatement statement = AccountStatement.read(EpochVectors.row("statement", "epoch-1-present").in());
-        var proofs = new ProofBundle(knowing("first").epoch(), key -> key instanceof RecordKey.OfAccount ? statement.accountProof() : statement.assetProof());
-        String text = Draft.of(proofs, List.of(new Operation.Transfer(4, 4, 1))).toJson().toString();
+        AccountStatement statement = AccountStatement.read(
+                EpochVectors.row("statement", "epoch-1-present").in());
+        var proofs = new ProofBundle(
+                knowing("first").epoch(),
+                key -> key instanceof RecordKey.OfAccount ? statement.accountProof() : statement.assetProof());
+        String text = Draft.of(
+                        Draft.idOpeningAt(FOUNDING.genesis(), statement.toMillis()),
+                        List.of(new Operation.Transfer(4, 4, 1)),
+                        "",
+                        Bytes.EMPTY,
+                        proofs,
+                        new NoKeys(),
+                        List.of())
+                .toJson()
+                .toString();
 
         assertThat(DraftSummary.of(Draft.read(text, FOUNDING), Set.of()).text()).doesNotContain("WARNING");
-        assertThat(DraftSummary.of(Draft.read(text, knowing("first second")), Set.of()).text()).contains("WARNING: its proofs are of an epoch that has ended");
+        assertThat(DraftSummary.of(Draft.read(text, knowing("first second")), Set.of())
+                        .text())
+                .contains("WARNING: its proofs are of an epoch that has ended");
         assertThat(Draft.read(text, FOUNDING).toJson().toString()).isEqualTo(text);
     }
 
@@ -120,5 +139,17 @@ class EpochFilesTest {
             return genuine.file().isHistoric(reader.epoch()) ? "historic" : "proven";
         }
         return "unproven";
+    }
+
+    private record NoKeys() implements Wallet {
+        @Override
+        public Optional<Signer> signer(long account, PublicKey key) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Optional<Signer> memberKey(int member) {
+            return Optional.empty();
+        }
     }
 }

@@ -42,7 +42,7 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
     private static final Duration TIMEOUT_FOR_OUTCOME = Duration.ofSeconds(10);
 
     public ConsoleRoutes(GatewayServices services) {
-        this(services, new OnDemandMonitor(services.runtime(), services::verifier, services.clientKey()));
+        this(services, new OnDemandMonitor(services.runtime(), services.client()::directory, services.clientKey()));
     }
 
     @Override
@@ -125,6 +125,6 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
     }
 
     private ChainJson json(NetworkMonitor monitor) {
-        return new ChainJson(services.epoch(), monitor.chain());
+        return new ChainJson(monitor.epoch(), monitor.chain());
     }
 }

@@ -7,6 +7,7 @@ import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Directory;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Machine;
@@ -14,6 +15,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.HostedClient;
 import java.time.Duration;
 import java.util.List;
@@ -21,20 +23,28 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a batch's pieces from the storage nodes, and rebuilds and verifies the batch. It connects on first use. */
 final class BatchSource {
     private final ClientRuntime runtime;
-    private final Verifier verifier;
+    private final Supplier<Directory> directory;
     private final Signer clientKey;
     private final ReentrantLock turn = new ReentrantLock(true);
     private @Nullable HostedClient<FetchMachine> fetcher;
     private boolean closed;
 
-    private record FetchMachine(PieceFetcher pieces) implements Machine {
+    private record FetchMachine(Verifier first, PieceFetcher pieces) implements Machine {
         @Override
         public void start() {}
+
+        @Override
+        public void connected(Peer peer) {
+            if (peer instanceof NodeId node) {
+                pieces.connected(node);
+            }
+        }
 
         @Override
         public void receive(Peer sender, Message message) {
@@ -44,9 +54,9 @@ final class BatchSource {
         }
     }
 
-    BatchSource(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
+    BatchSource(ClientRuntime runtime, Supplier<Directory> directory, Signer clientKey) {
         this.runtime = runtime;
-        this.verifier = verifier;
+        this.directory = directory;
         this.clientKey = clientKey;
     }
 
@@ -56,10 +66,10 @@ final class BatchSource {
      */
     Optional<List<Transaction>> transactions(CertifiedBatch batch, Duration timeout) throws InterruptedException {
         return pieces(batch, timeout)
-                .map(pieces ->
-                        verifier.batches().batch(batch.header(), pieces) instanceof Verified<List<Transaction>> sound
-                                ? sound.value()
-                                : List.of());
+                .map(pieces -> directory.get().verifier().batches().batch(batch.header(), pieces)
+                                instanceof Verified<List<Transaction>> sound
+                        ? sound.value()
+                        : List.of());
     }
 
     synchronized void close() {
@@ -91,11 +101,12 @@ final class BatchSource {
             throw new InterruptedException("the watching has ended");
         }
         if (fetcher == null) {
+            Directory known = directory.get();
             fetcher = runtime.host(
-                    verifier.epoch(),
+                    DirectorySource.of(known),
                     clientKey,
                     node -> node.layer() == Layer.STORAGE,
-                    host -> new FetchMachine(new PieceFetcher(verifier, host)));
+                    host -> new FetchMachine(known.verifier(), new PieceFetcher(known.verifier(), host)));
         }
         return fetcher;
     }

@@ -4,12 +4,13 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.membership.Directory;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.HostedClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +25,10 @@ final class BlockSource implements PacedRequests.Sender {
     private record PendingRequest(
             NodeId orderer, ChainMessage request, Predicate<Message> isAnswer, CompletableFuture<Message> answer) {}
 
-    BlockSource(ClientRuntime runtime, Verifier verifier, Signer clientKey, RoundRobin orderers) {
+    BlockSource(ClientRuntime runtime, Directory directory, Signer clientKey, RoundRobin orderers) {
         this.orderers = orderers;
-        requester =
-                runtime.host(verifier.epoch(), clientKey, node -> node.layer() == Layer.ORDERING, RequestMachine::new);
+        requester = runtime.host(
+                DirectorySource.of(directory), clientKey, node -> node.layer() == Layer.ORDERING, RequestMachine::new);
     }
 
     @Override

@@ -4,6 +4,7 @@ import granary.client.NodeQueries;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
+import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.OperatorClient;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ public final class NetworkMonitor {
     NetworkMonitor(
             ClientRuntime runtime,
             Verifier verifier,
+            Supplier<Directory> directory,
             Signer clientKey,
             ProvenFaults provenFaults,
             Runnable eachSecond) {
@@ -52,8 +55,11 @@ public final class NetworkMonitor {
         operator = OperatorClient.connect(runtime, epoch, clientKey);
         statusPoller = new NodeStatusPoller(epoch, operator, chain);
         blocks = new BlockSource(
-                runtime, verifier, clientKey, new RoundRobin(epoch.ordering().nodes(), statusPoller::seemsToWork));
-        batches = new BatchSource(runtime, verifier, clientKey);
+                runtime,
+                directory.get(),
+                clientKey,
+                new RoundRobin(epoch.ordering().nodes(), statusPoller::seemsToWork));
+        batches = new BatchSource(runtime, directory, clientKey);
         var queries = new NodeQueries(operator, verifier);
         explorer = new ChainExplorer(queries, chain, new SegmentSearch(verifier, new PacedRequests(blocks)), batches);
 

@@ -1,6 +1,7 @@
 package granary.gateway.watch;
 
 import granary.protocol.crypto.Signer;
+import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import java.time.Duration;
@@ -13,7 +14,7 @@ public final class OnDemandMonitor {
     private static final Duration LINGER = Duration.ofSeconds(45);
 
     private final ClientRuntime runtime;
-    private final Supplier<Verifier> newest;
+    private final Supplier<Directory> newest;
     private final Signer clientKey;
 
     /** Evidence stays valid, so the proven faults are kept from one monitor to the next. In a new epoch, seats may have new keys. */
@@ -22,23 +23,23 @@ public final class OnDemandMonitor {
     private @Nullable NetworkMonitor monitor;
     private long lastUsedNanos;
 
-    public OnDemandMonitor(ClientRuntime runtime, Supplier<Verifier> newest, Signer clientKey) {
+    public OnDemandMonitor(ClientRuntime runtime, Supplier<Directory> newest, Signer clientKey) {
         this.runtime = runtime;
         this.newest = newest;
         this.clientKey = clientKey;
-        provenFaults = new ProvenFaults(newest.get());
+        provenFaults = new ProvenFaults(newest.get().verifier());
     }
 
     /** Returns the running monitor, or starts one. It stays open for a while after the last call. */
     public synchronized NetworkMonitor monitor() {
         lastUsedNanos = System.nanoTime();
-        Verifier verifier = newest.get();
+        Verifier verifier = newest.get().verifier();
         if (!provenFaults.epoch().equals(verifier.epoch())) {
             provenFaults = new ProvenFaults(verifier);
             closeMonitor();
         }
         if (monitor == null) {
-            monitor = new NetworkMonitor(runtime, verifier, clientKey, provenFaults, this::closeIfUnused);
+            monitor = new NetworkMonitor(runtime, verifier, newest, clientKey, provenFaults, this::closeIfUnused);
         }
         return monitor;
     }

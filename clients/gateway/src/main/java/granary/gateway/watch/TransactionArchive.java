@@ -3,9 +3,9 @@ package granary.gateway.watch;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Signer;
+import granary.protocol.membership.Directory;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,21 +19,16 @@ import org.jspecify.annotations.Nullable;
 /** Fetches transactions that have run from the storage layer. It connects on first use, and is thread-safe. */
 public final class TransactionArchive {
     private final ClientRuntime runtime;
-    private final Supplier<Verifier> newest;
+    private final Supplier<Directory> newest;
     private final Signer clientKey;
     private final BatchSource batches;
     private @Nullable BlockSource blocks;
 
-    /** Creates an archive of the epochs that the verifier knows. */
-    public TransactionArchive(ClientRuntime runtime, Verifier verifier, Signer clientKey) {
-        this(runtime, () -> verifier, clientKey);
-    }
-
-    public TransactionArchive(ClientRuntime runtime, Supplier<Verifier> newest, Signer clientKey) {
+    public TransactionArchive(ClientRuntime runtime, Supplier<Directory> newest, Signer clientKey) {
         this.runtime = runtime;
         this.newest = newest;
         this.clientKey = clientKey;
-        batches = new BatchSource(runtime, newest.get(), clientKey);
+        batches = new BatchSource(runtime, newest, clientKey);
     }
 
     /**
@@ -44,7 +39,7 @@ public final class TransactionArchive {
     public Map<TransactionKey, Transaction> fetch(
             long height, Set<TransactionKey> wanted, Supplier<Duration> timeLeft, Consumer<Transaction> others)
             throws InterruptedException, TimeoutException {
-        Block block = new SegmentSearch(newest.get(), new PacedRequests(blocks()))
+        Block block = new SegmentSearch(newest.get().verifier(), new PacedRequests(blocks()))
                 .from(height, timeLeft.get())
                 .orElseThrow(() -> new TimeoutException("no orderer supplied block " + height))
                 .blocks()

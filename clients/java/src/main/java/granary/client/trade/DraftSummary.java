@@ -121,10 +121,12 @@ public final class DraftSummary {
                 .ifPresent(millis -> cautions.add(
                         "Keys are as proven at %s or later. Yours signs for every account above that it controls."
                                 .formatted(Instant.ofEpochMilli(millis))));
-long present = draft.proofBundle().epoch().number();
-if (draft.proofBundle().recordProofs().stream().anyMatch(proof -> proof.seal().epoch() < present)) {
-cautions.add("WARNING: its proofs are of an epoch that has ended, whose keys could have forged them. If in doubt, have it drafted again.");
-}
+        long present = draft.proofBundle().epoch().number();
+        if (draft.proofBundle().recordProofs().stream()
+                .anyMatch(proof -> proof.seal().epoch() < present)) {
+            cautions.add(
+                    "WARNING: its proofs are of an epoch that has ended, whose keys could have forged them. If in doubt, have it drafted again.");
+        }
         return cautions;
     }
 

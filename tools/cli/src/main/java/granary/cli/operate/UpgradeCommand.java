@@ -13,9 +13,7 @@ import granary.client.upgrade.Upgrade;
 import granary.gateway.GatewayConfig;
 import granary.gateway.keys.OldGateway;
 import granary.gateway.watch.TransactionArchive;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Timing;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,8 +92,7 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
     private static Upgrade begin(
             LedgerAccess ledger, ClientSession session, ClientRuntime runtime, Consumer<String> progress) {
         int member = ledger.defaultMember();
-        var archive = new TransactionArchive(
-                runtime, new Verifier(ledger.genesis(), Ed25519.SCHEME), ledger.clientKey(member));
+        var archive = new TransactionArchive(runtime, session.client()::directory, ledger.clientKey(member));
         return new Upgrade(
                 ledger.dir().resolve(ClientSession.KEY_CACHE),
                 session.client(),

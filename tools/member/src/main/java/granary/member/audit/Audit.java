@@ -9,6 +9,7 @@ import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.HostedClient;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -66,10 +67,10 @@ public final class Audit implements AutoCloseable {
         last = ledger.head().attestation();
         comparison = new RootComparison(nodes);
         replay = runtime.host(
-                verifier.genesis(),
+                DirectorySource.of(nodes.operator().directory()),
                 clientKey,
                 node -> node.layer() != Layer.EXECUTION,
-                host -> new AuditReplay(verifier, host, ledger, replayed::add));
+                host -> new AuditReplay(verifier.in(host.membership().epoch()), host, ledger, replayed::add));
     }
 
     /** Replays up to that height, or without one up to the tip of the chain, and reports each height as it passes. */

@@ -1,6 +1,7 @@
 package granary.member.audit;
 
 import granary.client.NodeQueries;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
@@ -44,7 +45,8 @@ public final class RootComparison {
 
     RootComparison(NodeQueries nodes) {
         this.nodes = nodes;
-        tallies = nodes.verifier().genesis().execution().nodes().stream()
+        tallies = nodes.verifier().epoch().terms().seated().stream()
+                .filter(node -> node.layer() == Layer.EXECUTION)
                 .map(executor -> new Tally(executor, true, 0, 0, null))
                 .toList();
     }
