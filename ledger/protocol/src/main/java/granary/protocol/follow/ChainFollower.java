@@ -1,5 +1,6 @@
 package granary.protocol.follow;
 
+import java.util.Objects;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
@@ -31,11 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Follows the finalized chain from untrusted orderers, and delivers its blocks in order and without gaps, having
  * verified each finalization and hash link. It does not check the availability certificates inside.
  *
- * <p>It keeps a request waiting at each of a few orderers. The source that answers first is kept, and the others are
- * replaced over time, so a dead, slow or Byzantine source is dropped without having to be detected.
- *
- * <p>Blocks that lie far below any finalization come detached. The follower then walks down to them from the finalization
- * ({@link HeaderWalk}). It keeps asking for blocks meanwhile, because another orderer may have a nearer proof.
+ * <p>It decides when to ask. {@link BlockSources} decides whom, and the {@link SegmentChecker} judges the answers. It
+ * keeps asking for blocks during a {@link HeaderWalk}, because another orderer may have a nearer proof.
  *
  * <p>Executors serve the chain too, and may be followed in the orderers' place.
  */
@@ -51,8 +49,7 @@ public final class ChainFollower {
 
     /** How often one more orderer is asked for the tip. */
     private static final long TIP_QUERY_MILLIS = 2000;
-    /** The most orderers that are asked for blocks at once. */
-    private static final int MAX_SOURCES = 8;
+    
     /**
      * A follower whose newest block is older than this counts itself as behind. Even an idle chain's newest block is
      * younger than this.
@@ -83,86 +80,67 @@ public final class ChainFollower {
         }
     }
 
-    private final Verifier verifier;
+
     private final Host host;
     private final Pace pace;
     private final Consumer<Verified<ChainSegment>> next;
-    private final Committee orderers;
     private final ChainTipQuery tipQuery;
-    private final FinalAnchors anchors = new FinalAnchors();
-    private final HeaderWalk walk;
-
-    /** The orderers that we are asking, the one that last served us first. */
-    private final Deque<NodeId> sources = new ArrayDeque<>();
-
-    /** The nodes that have an open request from us. Each may answer once, which bounds what we check. */
-    private final Set<NodeId> asked = new HashSet<>();
-
-    /** The nodes that have sent junk lately. {@link #askAlso} passes over them. */
-    private final Set<NodeId> rejected = new HashSet<>();
-
-    private final UncheckedSegments unchecked = new UncheckedSegments();
+    private final BlockSources sources;
+    private final SegmentChecker checker;
     private BlockHeader head;
 
     /** This is null unless the caller has asked to change chains. */
     private @Nullable Runnable replaced;
 
     private @Nullable Consumer<ChainSegment> forked;
-    private int nextCandidate;
-    private int nextForHeaders;
+    private boolean started;
     private boolean held;
     private boolean resting;
-    private boolean checking;
     private Clock.Timer timeout = Clock.Timer.NONE;
     private long timeoutEndsMillis;
 
     /** The shortest wait that the caller has named since we last asked for the next block. */
     private long expectedMillis = Long.MAX_VALUE;
 
-    public ChainFollower(
-            Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
+    public ChainFollower(Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
         this(verifier, host, pace, verifier.epoch().ordering(), after, next);
     }
 
     /** Follows the nodes of that layer, which is ordering or execution. */
-    public ChainFollower(
-            Verifier verifier,
-            Host host,
-            Pace pace,
-            Committee servers,
-            BlockHeader after,
-            Consumer<Verified<ChainSegment>> next) {
-        this.verifier = verifier;
+    public ChainFollower(Verifier verifier, Host host, Pace pace, Committee servers, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
         this.host = host;
         this.pace = pace;
         this.next = next;
-        this.head = after;
-        orderers = servers;
+        head = after;
         tipQuery = new ChainTipQuery(verifier, host, servers, this::onLaterTip);
-        tipQuery.raiseTo(after);
-        nextCandidate = host.random().nextInt(orderers.size());
-        nextForHeaders = nextCandidate;
-        anchors.want(after.height() + 1);
-        walk = new HeaderWalk(
-                verifier,
-                host,
-                anchors,
-                pace.leastWaitMillis / 2,
-                this::candidateForHeaders,
-                () -> ask(BUSY_SILENCE_MILLIS));
+        sources = new BlockSources(host, servers, () -> head.height() + 1);
+        checker = new SegmentChecker(verifier, host, sources, pace.leastWaitMillis / 2, new Verdicts(), () -> ask(BUSY_SILENCE_MILLIS));
+        moveTo(after);
     }
 
     public void start() {
+        started = true;
         tipQuery.askUntilQuorumAnswers();
         host.clock().every(TIP_QUERY_MILLIS, () -> {
-            rejected.clear();
-            tipQuery.ask(candidate());
+            sources.forgetRejections();
+            tipQuery.ask(sources.candidate());
         });
-        ask(BUSY_SILENCE_MILLIS);
+        begin();
+    }
+
+    /** Goes on under a later epoch's committees. The head may still be in an earlier one. */
+    public void enter(Verifier verifier) {
+        sources.changeTo(verifier.epoch().committee(sources.layer()));
+        checker.enter(verifier);
+        tipQuery.enter(verifier);
+        if (started) {
+            tipQuery.askUntilQuorumAnswers();
+            begin();
+        }
     }
 
     /**
-     * Tells the caller whenever the head proves to have been replaced, as by a recovery: a later final block does not
+     * Tells the caller whenever the head proves to have been replaced: a later final block, or an opening block, does not
      * descend from it. The caller must then {@linkplain #jumpTo jump}. Older rivals are ignored, and their senders not blamed.
      */
     public void ifReplaced(Runnable listener) {
@@ -203,18 +181,28 @@ public final class ChainFollower {
         tipQuery.renewStart();
     }
 
+
+    /** Whether a quorum of the present epoch has named the tip, which shows that the epoch had not ended by then. */
+    public boolean hasHeardPresentQuorum() {
+        return tipQuery.hasQuorum();
+    }
+
+    /** Whether a handover has ruled the head out. The follower then delivers nothing until it is made to jump. */
+    public boolean isAstray() {
+        return checker.isAstray();
+    }
+
     /** Delivers nothing more until {@link #resume}, but still watches the tip. It keeps one answer at most. */
     public void hold() {
         held = true;
-        unchecked.keepOnlyOldest();
-        walk.stop();
+        checker.hold();
         timeout.cancel();
     }
 
     public void resume() {
         if (held) {
             held = false;
-            checkNext();
+            checker.checkNext();
             ask(BUSY_SILENCE_MILLIS);
         }
     }
@@ -238,180 +226,56 @@ public final class ChainFollower {
         }
     }
 
+
     /** Asks a node that has said that it holds the next block. It need not be of the layer that is followed. */
     public void askAlso(NodeId holder) {
-        if (!held && !rejected.contains(holder)) {
-            request(holder);
+        if (!held) {
+            sources.askAlso(holder);
         }
     }
 
-    /** Repeats a request that was lost with the link. A patient follower would otherwise wait long for nothing. */
+    /** Repeats a request that was lost with the link, or because that node was still in another epoch. */
     public void connected(NodeId node) {
-        if (!held && sources.contains(node) && asked.contains(node)) {
-            request(node);
+        if (!held) {
+            sources.askAgain(node);
         }
     }
 
     public void receive(NodeId sender, ChainMessage message) {
         if (message instanceof Blocks(ChainSegment segment)) {
-            receiveBlocks(sender, segment);
-        } else if (sender.layer() != orderers.layer()) {
+            if (checker.isNews(segment) && sources.answered(sender)) {
+                checker.offer(sender, segment);
+            }
+        } else if (sender.layer() != sources.layer()) {
             host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         } else if (message instanceof Tip tip) {
             tipQuery.receive(sender, tip);
         } else if (message instanceof Headers page) {
-            walk.receive(sender, page);
+            checker.receive(sender, page);
         }
     }
 
-    private void receiveBlocks(NodeId sender, ChainSegment segment) {
-        if (isNews(segment) && asked.remove(sender)) {
-            unchecked.offer(sender, segment);
-            if (held) {
-                unchecked.keepOnlyOldest();
-            }
-            checkNext();
+    private void begin() {
+        if (replaced != null && isAstray()) {
+            replaced.run();
+        } else {
+            ask(BUSY_SILENCE_MILLIS);
         }
-    }
-
-    private boolean isNews(ChainSegment segment) {
-        return segment.last().height() > head.height()
-                && segment.blocks().getFirst().height() <= head.height() + 1;
-    }
-
-    /**
-     * Answers are verified one at a time, because the others mostly hold the same blocks, and then need no check at
-     * all.
-     */
-    private void checkNext() {
-        while (!checking && !held && !unchecked.isEmpty()) {
-            Map.Entry<NodeId, ChainSegment> answer = unchecked.remove();
-            if (isNews(answer.getValue())) {
-                check(answer.getKey(), answer.getValue());
-            }
-        }
-    }
-
-    private void check(NodeId orderer, ChainSegment offered) {
-        BlockHeader previous = head;
-        List<Block> news = offered.blocks().stream()
-                .filter(block -> block.height() > previous.height())
-                .toList();
-        var segment = new ChainSegment(news, offered.bridge(), offered.finalization());
-        BlockHeader first = news.getFirst().header();
-        Consumer<ChainSegment> rival = forked;
-        boolean supersedes = replaced != null && supersedes(segment, previous);
-        if (rival != null && first.excludes(previous) && !supersedes && !segment.isDetached()) {
-            checkRival(orderer, segment, rival);
-            return;
-        }
-        boolean fits = first.follows(previous) || supersedes;
-        if (!segment.isDetached()) {
-            verify(orderer, () -> fits ? verifier.ordering().segment(segment) : new Rejected<>(Fault.BROKEN_CHAIN));
-            return;
-        }
-        anchors.within(segment)
-                .ifPresentOrElse(
-                        anchor -> verify(
-                                orderer, () -> fits ? anchored(segment, anchor) : new Rejected<>(Fault.BROKEN_CHAIN)),
-                        () -> walkDownFrom(orderer, segment));
-    }
-
-    private void checkRival(NodeId sender, ChainSegment segment, Consumer<ChainSegment> rival) {
-        checking = true;
-        host.workers().run(() -> verifier.ordering().segment(segment), verdict -> {
-            checking = false;
-            switch (verdict) {
-                case Rejected<ChainSegment>(Fault fault) -> reject(sender, fault);
-                case Verified<ChainSegment> verified -> {
-                    sources.remove(sender);
-                    rival.accept(verified.value());
-                }
-            }
-            checkNext();
-        });
-    }
-
-    /** A block that was given up is older than any that came after the recovery, so showing one again has no effect. */
-    private static boolean supersedes(ChainSegment segment, BlockHeader previous) {
-        BlockHeader first = segment.blocks().getFirst().header();
-        // An anchor may prove no more of a detached segment than its first block.
-        BlockHeader proven = segment.isDetached() ? first : segment.last();
-        return first.excludes(previous) && proven.timeMillis() > previous.timeMillis();
-    }
-
-    /** Runs as a task. */
-    private Verdict<ChainSegment> anchored(ChainSegment detached, BlockHeader anchor) {
-        return verifier.ordering().segmentEndingOn(anchor.digest(), detached.detachedThrough(anchor.height()));
-    }
-
-    private void verify(NodeId orderer, Supplier<Verdict<ChainSegment>> task) {
-        BlockHeader previous = head;
-        checking = true;
-        host.workers().run(task, verdict -> {
-            checking = false;
-            switch (verdict) {
-                case Rejected<ChainSegment>(Fault fault) -> reject(orderer, fault);
-                case Verified<ChainSegment> verified -> {
-                    if (!held && head.equals(previous)) {
-                        if (verified.value().blocks().getFirst().header().follows(previous)) {
-                            deliver(orderer, verified);
-                        } else if (replaced != null) {
-                            replaced.run();
-                        }
-                    }
-                }
-            }
-            checkNext();
-        });
-    }
-
-    /** The source is dropped like a silent one, since a Byzantine orderer can name a distant finalization at any time. */
-    private void walkDownFrom(NodeId orderer, ChainSegment detached) {
-        BlockHeader previous = head;
-        sources.remove(orderer);
-        checking = true;
-        host.workers()
-                .run(() -> verifier.ordering().finalized(detached.finalized(), detached.finalization()), verdict -> {
-                    checking = false;
-                    switch (verdict) {
-                        case Rejected<BlockHeader>(Fault fault) -> reject(orderer, fault);
-                        case Verified<BlockHeader> verified -> {
-                            anchors.addFinalized(verified);
-                            if (!held && head.equals(previous)) {
-                                walk.start();
-                            }
-                        }
-                    }
-                    checkNext();
-                });
-    }
-
-    /**
-     * Junk may have crowded out an honest answer, so we ask again at once. Liars then use up their open requests faster
-     * than timeouts give them new ones.
-     */
-    private void reject(NodeId orderer, Fault fault) {
-        host.monitor().blame(orderer, fault);
-        rejected.add(orderer);
-        sources.remove(orderer);
-        ask(BUSY_SILENCE_MILLIS);
     }
 
     private void moveTo(BlockHeader finalized) {
         head = finalized;
         tipQuery.raiseTo(head);
-        anchors.want(head.height() + 1);
-        walk.stop();
+        checker.onHeadMoved();
     }
 
     private void deliver(NodeId orderer, Verified<ChainSegment> verified) {
         moveTo(verified.value().last());
         boolean stale = isStale();
         if (stale && isTooShort(verified.value())) {
-            sources.remove(orderer);
-        } else if (orderer.layer() == orderers.layer()) {
-            prefer(orderer);
+            sources.drop(orderer);
+        } else if (orderer.layer() == sources.layer()) {
+            sources.prefer(orderer, pace.sources);
         }
         boolean behind = stale || isBehind();
         boolean busy = !verified.value().blocks().getLast().isEmpty();
@@ -442,23 +306,12 @@ public final class ChainFollower {
                 < LARGE_SEGMENT_ITEMS;
     }
 
-    private void prefer(NodeId orderer) {
-        sources.remove(orderer);
-        sources.addFirst(orderer);
-        // Now and then even a working source is dropped, or a slow one with no competitor would never be replaced.
-        if (host.random().nextInt(8) == 0) {
-            sources.removeLast();
-        }
-        while (sources.size() > pace.sources) {
-            sources.removeLast();
-        }
-    }
-
     private void rest(long silenceMillis) {
         resting = true;
         timeout.cancel();
         timeout = host.clock().after(pace.restMillis, () -> ask(silenceMillis));
     }
+
 
     private void ask(long silenceMillis) {
         resting = false;
@@ -467,9 +320,7 @@ public final class ChainFollower {
             return;
         }
         // When we are far behind, answers are large and mostly alike, so one source is enough.
-        int wanted = tipQuery.tip().height() - head.height() > 2 ? 1 : pace.sources;
-        addSourcesUpTo(wanted);
-        sources.stream().limit(wanted).forEach(this::request);
+        sources.ask(tipQuery.tip().height() - head.height() > 2 ? 1 : pace.sources);
         expectedMillis = Long.MAX_VALUE;
         widenAfter(silenceMillis);
     }
@@ -478,30 +329,18 @@ public final class ChainFollower {
         timeout.cancel();
         long waitMillis = Math.max(silenceMillis, pace.leastWaitMillis);
         timeoutEndsMillis = host.clock().steadyMillis() + waitMillis;
-        timeout = host.clock().after(waitMillis, () -> widen(silenceMillis));
-    }
-
-    /**
-     * Doubles the number of sources by adding new orderers. Sources that are dropped from the list may still answer.
-     */
-    private void widen(long waitedMillis) {
-        int newcomers = Math.min(Math.max(2, sources.size()), orderers.size());
-        for (int i = 0; i < newcomers && !checking; i++) {
-            NodeId orderer = candidate();
-            sources.remove(orderer);
-            sources.addFirst(orderer);
-            request(orderer);
-        }
-        while (sources.size() > MAX_SOURCES) {
-            sources.removeLast();
-        }
-        widenAfter(Math.min(SILENCE_MILLIS, waitedMillis * 3 / 2));
+        timeout = host.clock().after(waitMillis, () -> {
+            if (!checker.isChecking()) {
+                sources.widen();
+            }
+            widenAfter(Math.min(SILENCE_MILLIS, silenceMillis * 3 / 2));
+        });
     }
 
     private void onLaterTip() {
         if (replaced != null && !isBehind() && tipQuery.tip().timeMillis() > head.timeMillis()) {
             replaced.run();
-        } else if (!checking && isBehind()) {
+        } else if (!checker.isChecking() && isBehind()) {
             expectBlockWithin(BUSY_SILENCE_MILLIS);
         }
     }
@@ -510,44 +349,53 @@ public final class ChainFollower {
         return tipQuery.tip().height() > head.height();
     }
 
-    private void addSourcesUpTo(int wanted) {
-        for (int tries = 0; sources.size() < wanted && tries < orderers.size(); tries++) {
-            NodeId orderer = candidate();
-            if (!sources.contains(orderer)) {
-                sources.addLast(orderer);
-            }
+
+    private final class Verdicts implements SegmentChecker.Listener {
+        @Override
+        public BlockHeader head() {
+            return head;
         }
-    }
 
-    private void request(NodeId orderer) {
-        asked.add(orderer);
-        host.network().send(orderer, new BlocksRequest(head.height() + 1));
-    }
-
-    private NodeId candidate() {
-        nextCandidate = linkedAfter(nextCandidate);
-        return orderers.node(nextCandidate);
-    }
-
-    /** The walk has a round of its own, or the requests for blocks could take every honest orderer's turn. */
-    private NodeId candidateForHeaders() {
-        nextForHeaders = linkedAfter(nextForHeaders);
-        return orderers.node(nextForHeaders);
-    }
-
-    /**
-     * Returns the next orderer in round robin whose link is up. The stride keeps neighbours, which often fail together,
-     * apart.
-     */
-    private int linkedAfter(int index) {
-        int stride = orderers.size() % 7 == 0 ? 1 : 7;
-        int next = index;
-        for (int tries = 0; tries < orderers.size(); tries++) {
-            next = (next + stride) % orderers.size();
-            if (host.network().isConnected(orderers.node(next))) {
-                break;
-            }
+        @Override
+        public boolean isHeld() {
+            return held;
         }
-        return next;
+
+        @Override
+        public boolean changesChains() {
+            return replaced != null;
+        }
+
+        @Override
+        public boolean heedsForks() {
+            return forked != null;
+        }
+
+        @Override
+        public void extended(NodeId sender, Verified<ChainSegment> segment) {
+            deliver(sender, segment);
+        }
+
+        @Override
+        public void replaced() {
+            Objects.requireNonNull(replaced).run();
+        }
+
+        @Override
+        public void forked(NodeId sender, ChainSegment rival) {
+            sources.drop(sender);
+            Objects.requireNonNull(forked).accept(rival);
+        }
+
+        /**
+         * Junk may have crowded out an honest answer, so we ask again at once. Liars then use up their open requests
+         * faster than timeouts give them new ones.
+         */
+        @Override
+        public void rejected(NodeId sender, Fault fault) {
+            host.monitor().blame(sender, fault);
+            sources.reject(sender);
+            ask(BUSY_SILENCE_MILLIS);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package granary.protocol.follow;
 
+import granary.protocol.port.Clock;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Committee;
@@ -27,14 +28,17 @@ final class ChainTipQuery {
     /** How often the orderers are asked again until a quorum has named the tip. */
     private static final long RETRY_MILLIS = 500;
 
-    private final Verifier verifier;
+    
     private final Host host;
-    private final Committee orderers;
+    
     private final Runnable rose;
     private final BitSet answered = new BitSet();
     private final BitSet awaited = new BitSet();
     private final BitSet checking = new BitSet();
-    private long nonce;
+    private Verifier verifier;
+private Committee orderers;
+private Clock.Timer retry = Clock.Timer.NONE;
+private long nonce;
     private BlockHeader tip;
     private long heightAtStart = Long.MAX_VALUE;
     private long highestView;
@@ -46,7 +50,7 @@ final class ChainTipQuery {
         this.orderers = orderers;
         this.rose = rose;
         this.nonce = host.random().nextLong();
-        this.tip = BlockHeader.first(verifier.epoch());
+        tip = verifier.epoch().opening();
     }
 
     BlockHeader tip() {
@@ -61,12 +65,22 @@ final class ChainTipQuery {
         return view >= viewAtStart;
     }
 
+    /** What a quorum said at the start still holds. A tip of an ended epoch does not, since it may be on a branch that lost. */
+    void enter(Verifier next) {
+        verifier = next;
+        orderers = next.epoch().committee(orderers.layer());
+        tip = next.epoch().opening();
+        nonce = host.random().nextLong();
+        answered.clear();
+    }
+
     void askUntilQuorumAnswers() {
+retry.cancel();
         if (!hasQuorum()) {
             orderers.nodes().stream()
                     .filter(node -> !answered.get(node.index()))
                     .forEach(this::ask);
-            host.clock().after(RETRY_MILLIS, this::askUntilQuorumAnswers);
+            retry = host.clock().after(RETRY_MILLIS, this::askUntilQuorumAnswers);
         }
     }
 
@@ -100,8 +114,7 @@ final class ChainTipQuery {
         awaited.clear(orderer.index());
         VoteCertificate finalization = answer.finalization();
         // A tip that is only higher moves nothing, but is checked so that a forger is named.
-        if (finalization == null
-                || !(isLater(answer.header()) || answer.header().height() > tip.height())) {
+        if (finalization == null || answer.header().epoch() < verifier.epoch().number() || !(isLater(answer.header()) || answer.header().height() > tip.height())) {
             checkLatest(orderer, answer);
             return;
         }
@@ -149,12 +162,15 @@ final class ChainTipQuery {
         }
     }
 
-    /** Along one chain, time and height rise together. But a branch that a recovery gave up may be the higher for long. */
+    /**
+     * Along one chain, time and height rise together. But a branch that a recovery gave up may be the higher for long, and
+     * retired keys can finalize a block of any time in their own epoch.
+     */
     private boolean isLater(BlockHeader block) {
-        return block.timeMillis() > tip.timeMillis();
+        return block.epoch() >= verifier.epoch().number() && block.timeMillis() > tip.timeMillis();
     }
 
-    private boolean hasQuorum() {
+    boolean hasQuorum() {
         return answered.cardinality() >= orderers.quorum();
     }
 }

@@ -27,6 +27,7 @@ public final class FinalAnchors {
 
     private final NavigableMap<Long, BlockHeader> byHeight = new TreeMap<>();
     private long wantedHeight;
+private int restarts;
 
     /** Sets the lowest block that the reader wants, and forgets the anchors below it. */
     public void want(long height) {
@@ -38,6 +39,17 @@ public final class FinalAnchors {
             byHeight.clear();
             all.forEach(this::lowerTo);
         }
+    }
+
+    /** Forgets every anchor but an opening block, which its handover proves. */
+    public void restartFrom(BlockHeader opening) {
+        byHeight.clear();
+        restarts++;
+        lowerTo(opening);
+    }
+
+    int restarts() {
+        return restarts;
     }
 
     public void addFinalized(Verified<BlockHeader> header) {

@@ -1,0 +1,158 @@
+package granary.protocol.follow;
+
+import granary.protocol.message.ChainMessage;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import granary.protocol.genesis.Layer;
+import java.util.function.LongSupplier;
+import java.util.Set;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Host;
+import granary.protocol.genesis.Committee;
+/**
+ * Chooses the nodes that a {@link ChainFollower} asks for blocks. A request waits at each of a few. The source that
+ * answers first is kept, and the others are replaced over time, so a dead, slow or Byzantine source is dropped without
+ * having to be detected.
+ */
+final class BlockSources {
+    /** The most nodes that are asked for blocks at once. */
+    private static final int MAX_SOURCES = 8;
+
+    private final Host host;
+    private final LongSupplier wantedHeight;
+
+    /** The nodes that we are asking, the one that last served us first. */
+    private final Deque<NodeId> sources = new ArrayDeque<>();
+
+    /** The nodes that have an open request from us. Each may answer once, which bounds what we check. */
+    private final Set<NodeId> asked = new HashSet<>();
+
+    /** The nodes that have sent junk lately. {@link #askAlso} passes over them. */
+    private final Set<NodeId> rejected = new HashSet<>();
+
+    private Committee servers;
+    private int nextCandidate;
+    private int nextForHeaders;
+
+    BlockSources(Host host, Committee servers, LongSupplier wantedHeight) {
+        this.host = host;
+        this.servers = servers;
+        this.wantedHeight = wantedHeight;
+        nextCandidate = host.random().nextInt(servers.size());
+        nextForHeaders = nextCandidate;
+    }
+
+    Layer layer() {
+        return servers.layer();
+    }
+
+    /** Keeps the sources whose seats the new committee still has. */
+    void changeTo(Committee next) {
+        servers = next;
+        sources.removeIf(source -> !next.has(source.index()));
+        rejected.clear();
+    }
+
+    /** Asks so many sources, and first adds new ones if there are fewer. */
+    void ask(int count) {
+        for (int tries = 0; sources.size() < count && tries < servers.size(); tries++) {
+            NodeId node = candidate();
+            if (!sources.contains(node)) {
+                sources.addLast(node);
+            }
+        }
+        sources.stream().limit(count).forEach(this::request);
+    }
+
+    void askAlso(NodeId holder) {
+        if (!rejected.contains(holder)) {
+            request(holder);
+        }
+    }
+
+    void askAgain(NodeId node) {
+        if (sources.contains(node) && asked.contains(node)) {
+            request(node);
+        }
+    }
+
+    /** Doubles the number of sources. Those that are dropped from the list may still answer. */
+    void widen() {
+        int added = Math.min(Math.max(2, sources.size()), servers.size());
+        for (int i = 0; i < added; i++) {
+            NodeId node = candidate();
+            sources.remove(node);
+            sources.addFirst(node);
+            request(node);
+        }
+        keepFirst(MAX_SOURCES);
+    }
+
+    /** Closes the node's request, and returns whether it had one. */
+    boolean answered(NodeId node) {
+        return asked.remove(node);
+    }
+
+    /** Puts a source that has served first, and keeps at most so many. */
+    void prefer(NodeId node, int kept) {
+        sources.remove(node);
+        sources.addFirst(node);
+        // Now and then even a working source is dropped, or a slow one with no competitor would never be replaced.
+        if (host.random().nextInt(8) == 0) {
+            sources.removeLast();
+        }
+        keepFirst(kept);
+    }
+
+    void drop(NodeId node) {
+        sources.remove(node);
+    }
+
+    void reject(NodeId node) {
+        rejected.add(node);
+        drop(node);
+    }
+
+    void forgetRejections() {
+        rejected.clear();
+    }
+
+    NodeId candidate() {
+        nextCandidate = linkedAfter(nextCandidate);
+        return servers.node(nextCandidate);
+    }
+
+    /** The walk has a round of its own, or the requests for blocks could take every honest node's turn. */
+    NodeId candidateForHeaders() {
+        nextForHeaders = linkedAfter(nextForHeaders);
+        return servers.node(nextForHeaders);
+    }
+
+    private void keepFirst(int count) {
+        while (sources.size() > count) {
+            sources.removeLast();
+        }
+    }
+
+    private void request(NodeId node) {
+        asked.add(node);
+        host.network().send(node, new ChainMessage.BlocksRequest(wantedHeight.getAsLong()));
+    }
+
+    /**
+     * Returns the next node in round robin whose link is up. The stride keeps neighbours, which often fail together,
+     * apart.
+     */
+    private int linkedAfter(int index) {
+        int stride = servers.size() % 7 == 0 ? 1 : 7;
+        int next = index;
+        for (int tries = 0; tries < servers.size(); tries++) {
+            next = (next + stride) % servers.size();
+            if (host.network().isConnected(servers.node(next))) {
+                break;
+            }
+        }
+        return next;
+    }
+}
