@@ -1,5 +1,10 @@
 package granary.storage;
 
+import java.util.Optional;
+import java.util.function.Consumer;
+import granary.protocol.charter.Charter;
+import granary.protocol.port.HostScope;
+import org.jspecify.annotations.Nullable;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
@@ -46,83 +51,96 @@ import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import java.util.List;
 
-/** The entry point of a storage node, which builds its parts and routes each message to one of them. */
+/**
+ * The entry point of a storage node, which builds its parts and routes each message to one of them. A newcomer only
+ * follows the chain and fetches its pieces, and a leaver only serves them.
+ */
 public final class StorageNode implements NodeMachine {
     private final Host host;
+
+    /** The scope of all that follows the chain, repairs and deletes, which ends when the node leaves. */
+    private final HostScope upkeep;
+
     private final StorageReadiness readiness;
     private final RetentionTracker retention;
     private final AbsenceDetector absence;
     private final PieceStore pieceStore;
-    private final LaneQuotas quotas;
-    private final VoidBatchReports voidBatches;
-    private final Acknowledger acknowledger;
-    private final LoneAcknowledgements loneAcknowledgements;
-    private final PieceReceiver receiver;
-    private final LaneSharers sharers;
-    private final SharedDisperser disperser;
+    private final PieceCache cache = new PieceCache();
     private final PieceServer server;
     private final PieceRepairer repairer;
     private final PieceScrubber scrubber;
+    private final EvidenceStore evidenceStore;
     private final EvidenceServer evidence;
+
+    /** This is null unless the node has a seat. */
+    private @Nullable EpochIntake intake;
+
+    private boolean hasLeft;
 
     public StorageNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
+        upkeep = new HostScope(host);
         pieceStore = new PieceStore(identity.epoch(), disk);
         var missing = new MissingPieces(disk);
-        var cache = new PieceCache();
-        var evidenceStore = new EvidenceStore(disk);
+        evidenceStore = new EvidenceStore(disk);
+        evidenceStore.enter(identity.verifier());
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
-        retention = new RetentionTracker(
-                identity,
-                host,
-                disk,
-                pieceStore,
-                missing,
-                readiness,
-                this::onMissing,
-                this::onFollowed,
-                this::abandonRepairs);
+        retention = new RetentionTracker(identity, upkeep.host(), disk, pieceStore, missing, readiness, this::onMissing, this::onFollowed, this::abandonRepairs);
         absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
-        quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);
-        voidBatches = new VoidBatchReports(identity, host, quotas);
-        loneAcknowledgements = new LoneAcknowledgements(identity, host, pieceStore, readiness);
-        acknowledger = new Acknowledger(identity, host, pieceStore, readiness, loneAcknowledgements);
-        sharers = new LaneSharers(host, identity.epoch().timing());
-        receiver = new PieceReceiver(identity, host, quotas, pieceStore, cache, acknowledger);
-        disperser = new SharedDisperser(identity, host, pieceStore, quotas, readiness);
         server = new PieceServer(identity.epoch(), host, disk, cache);
-        repairer = new PieceRepairer(
-                identity, host, missing, pieceStore.index(), readiness, evidenceStore, retention::review);
-        scrubber = new PieceScrubber(identity, host, disk, pieceStore, retention::findAbsentPieces);
+        repairer = new PieceRepairer(identity, upkeep.host(), missing, pieceStore.index(), readiness, evidenceStore, retention::review);
+        scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);
+        intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
+        hasLeft = identity.role() == Role.LEAVER;
     }
 
     @Override
     public void start() {
-        List<SignedHeader> fromLastIncarnation = pieceStore.unordered();
+        if (hasLeft) {
+            return;
+        }
         readiness.start(() -> {
-            acknowledger.onDurable(fromLastIncarnation);
+            withIntake(EpochIntake::acknowledgeStored);
             retention.start();
             repairer.repairMore();
             scrubber.start();
         });
     }
 
+    /** A holder takes the new epoch's pieces at once, without waiting to follow the chain as far as its opening block. */
+    @Override
+    public void enter(NodeIdentity identity) {
+        withIntake(EpochIntake::close);
+        hasLeft = identity.role() == Role.LEAVER;
+        if (hasLeft) {
+            intake = null;
+            upkeep.close();
+            return;
+        }
+        evidenceStore.enter(identity.verifier());
+        readiness.enter(identity);
+        absence.enter(identity.epoch());
+        repairer.enter(identity);
+        if (identity.isSeated()) {
+            var next = new EpochIntake(identity, host, pieceStore, cache, readiness);
+            withIntake(next::keepSuspensionsOf);
+            intake = next;
+        }
+        retention.enter(identity);
+    }
+
     @Override
     public void receive(Peer sender, Message message) {
+        if (intake != null && intake.receive(sender, message)) {
+            return;
+        }
         switch (message) {
-            case Store store -> {
-                receiver.onPiece(sender, store);
-                if (sender instanceof ClientId client) {
-                    sharers.onPiece(client);
-                }
-            }
-            case PiecesOffered offer -> receiver.onOffer(sender, offer);
             case PieceRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
-            case Submit submit when sender instanceof ClientId client -> disperser.onSubmit(client, submit);
+            case Pieces pieces when Guest.isLeaver(sender, Layer.STORAGE) -> repairer.onPieces(sender, pieces);
             default -> {
-                if (sender instanceof NodeId node) {
+                if (sender instanceof NodeId node && !hasLeft) {
                     receiveFromNode(node, message);
                 } else {
                     host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
@@ -133,10 +151,10 @@ public final class StorageNode implements NodeMachine {
 
     @Override
     public void connected(Peer peer) {
-        if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
-            acknowledger.onConnected(node);
-        } else if (peer instanceof NodeId node && node.layer() == Layer.STORAGE) {
-            disperser.onConnected(node);
+        repairer.connected(peer);
+        if (peer instanceof NodeId node) {
+            retention.connected(node);
+            withIntake(current -> current.connected(node));
         }
     }
 
@@ -145,25 +163,36 @@ public final class StorageNode implements NodeMachine {
         if (peer instanceof NodeId node) {
             absence.onDisconnected(node);
         } else if (peer instanceof ClientId client) {
-            sharers.onDisconnected(client);
+            withIntake(current -> current.disconnected(client));
         }
     }
 
     @Override
     public NodeStatus status() {
-        return readiness.status();
+        return hasLeft ? new NodeStatus(NodeStatus.State.CATCHING_UP, pieceStore.followed().height(), "it has left, and only serves its pieces") : readiness.status();
+    }
+
+    /** It may lack the present epoch's pieces, since under load a newcomer might never catch up with those. */
+    @Override
+    public Optional<String> obstacleTo(Charter charter) {
+        if (!readiness.maySign()) {
+            return Optional.of(readiness.status().detail());
+        }
+        return isComplete() ? Optional.empty() : Optional.of("fetching its pieces of earlier epochs");
+    }
+
+    @Override
+    public boolean isComplete() {
+        return retention.isComplete();
     }
 
     private void receiveFromNode(NodeId sender, Message message) {
+        Layer layer = sender.layer();
         switch (message) {
-            case PiecesWanted wanted when isOf(Layer.STORAGE, sender) -> disperser.onWanted(sender, wanted);
-            case Pieces pieces when isOf(Layer.STORAGE, sender) -> repairer.onPieces(sender, pieces);
-            case Repairing _ when isOf(Layer.STORAGE, sender) -> repairer.onRepairing(sender);
-            case ChainMessage chain when isOf(Layer.ORDERING, sender) -> retention.receive(sender, chain);
-            case SignAlone request when isOf(Layer.ORDERING, sender) -> loneAcknowledgements.onRequest(sender, request);
-            case Sealed(var seal) when isOf(Layer.EXECUTION, sender) -> retention.onSeal(sender, seal);
-            case Voided voided when isOf(Layer.EXECUTION, sender) -> voidBatches.onReport(sender, voided.batch());
-            case Pieces proof when isOf(Layer.EXECUTION, sender) -> voidBatches.onProof(sender, proof);
+            case Pieces pieces when layer == Layer.STORAGE -> repairer.onPieces(sender, pieces);
+            case Repairing _ when layer == Layer.STORAGE -> repairer.onRepairing(sender);
+            case ChainMessage chain when layer == Layer.ORDERING -> retention.receive(sender, chain);
+            case Sealed(var seal) when layer == Layer.EXECUTION -> retention.onSeal(sender, seal);
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         }
     }
@@ -177,12 +206,13 @@ public final class StorageNode implements NodeMachine {
     }
 
     private void onFollowed(ChainSegment segment) {
-        quotas.onFollowed(segment);
-        loneAcknowledgements.forgetSettled();
+        withIntake(current -> current.onFollowed(segment));
         repairer.repairMore();
     }
 
-    private static boolean isOf(Layer layer, Peer peer) {
-        return peer instanceof NodeId node && node.layer() == layer;
+    private void withIntake(Consumer<EpochIntake> action) {
+        if (intake != null) {
+            action.accept(intake);
+        }
     }
 }

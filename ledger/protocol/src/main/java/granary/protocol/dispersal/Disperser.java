@@ -250,7 +250,7 @@ public final class Disperser {
         BatchCode.Coded coded = code.encode(bytes);
         int work = batch.stream().mapToInt(TransactionIntake.Checked::work).sum();
         long expiryMillis = cutMillis + epoch.timing().batchLifetimeMillis();
-        var header = new BatchHeader(lane, bytes.length, work, coded.root(), cutMillis, expiryMillis);
+        var header = new BatchHeader(lane, bytes.length, work, coded.root(), cutMillis, expiryMillis, epoch.number());
         try {
             Signature signature = signer.sign(epoch.bytesToSign(SignedHeader.cut(header.id())));
             return Optional.of(new Cut(new SignedHeader(header, signature), coded.pieces()));

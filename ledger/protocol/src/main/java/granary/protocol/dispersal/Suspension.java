@@ -1,5 +1,7 @@
 package granary.protocol.dispersal;
 
+import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.Timing;
 
@@ -19,6 +21,13 @@ public final class Suspension {
     /** Whether the suspension for this batch lasts beyond that block time. */
     public static boolean outlasts(BatchHeader voidBatch, long blockMillis, Timing timing) {
         return voidBatch.cutMillis() > blockMillis - LIFETIMES * timing.batchLifetimeMillis();
+    }
+
+    /** Whether the key that signed the batch still has its lane. A new key does not answer for an old one's batches. */
+    public static boolean isOfPresentKey(BatchHeader batch, Epoch present) {
+        Principal lane = batch.disperser();
+        return present.hasLane(lane) && present.knows(batch.epochNumber()) && present.at(batch.epochNumber()).hasLane(lane)
+                && present.at(batch.epochNumber()).keyOf(lane).equals(present.keyOf(lane));
     }
 
     /** Whether a void batch is worth proving after another of its lane. Those of one burst are not. */

@@ -50,7 +50,7 @@ private long nonce;
         this.orderers = orderers;
         this.rose = rose;
         this.nonce = host.random().nextLong();
-        tip = verifier.epoch().opening();
+        tip = verifier.opening();
     }
 
     BlockHeader tip() {
@@ -69,7 +69,7 @@ private long nonce;
     void enter(Verifier next) {
         verifier = next;
         orderers = next.epoch().committee(orderers.layer());
-        tip = next.epoch().opening();
+        tip = next.opening();
         nonce = host.random().nextLong();
         answered.clear();
     }

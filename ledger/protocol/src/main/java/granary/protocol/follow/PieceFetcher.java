@@ -1,5 +1,8 @@
 package granary.protocol.follow;
 
+import granary.protocol.genesis.Peer;
+import java.util.HashSet;
+import java.util.Set;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.CertifiedBatch;
@@ -40,6 +43,9 @@ import java.util.function.Consumer;
  * <p>The timeout follows the median storage node's response time, which faulty nodes cannot make slow. When most of
  * them answer late, or have not answered yet, it is the reader's own link that is full, and asking more of them would
  * only fill it further.
+ *
+ * <p>For a batch of an earlier epoch, whatever is asked of a seat is also asked of its leaver, while that is linked. The
+ * two have the same piece, so they count as one, and the fetcher never waits for the leaver.
  */
 public final class PieceFetcher {
     /** The shortest wait for a piece before another storage node is asked. */
@@ -73,7 +79,9 @@ public final class PieceFetcher {
 
     private final long[] silentSinceMillis;
 
-    public PieceFetcher(Verifier verifier, Host host) {
+    private long epoch;
+
+public PieceFetcher(Verifier verifier, Host host) {
         this(verifier, host, MAX_TIMEOUT_MILLIS);
     }
 
@@ -83,7 +91,8 @@ public final class PieceFetcher {
         this.host = host;
         code = verifier.batches().code();
         storage = verifier.epoch().storage();
-        retryMillis = new long[storage.size()];
+        epoch = verifier.epoch().number();
+retryMillis = new long[storage.size()];
         answerMillis = new long[storage.size()];
         awaitedBy = new int[storage.size()];
         silentSinceMillis = new long[storage.size()];
@@ -92,6 +101,11 @@ public final class PieceFetcher {
     /** Returns a fetcher whose timeout follows the median much further. Its owner must report to {@link #connected}. */
     public static PieceFetcher patient(Verifier verifier, Host host) {
         return new PieceFetcher(verifier, host, PATIENT_TIMEOUT_MILLIS);
+    }
+
+    /** Open fetches go on. A seat that has changed hands is suspect only until it serves. */
+    public void enter(Verifier next) {
+        epoch = next.epoch().number();
     }
 
     /** Repeats the requests that were lost with the link. */
@@ -140,15 +154,16 @@ public final class PieceFetcher {
     }
 
     /** Whether an open fetch is waiting for this answer. */
-    public boolean awaits(NodeId sender, Pieces answer) {
-        Fetch fetch = fetches.get(answer.batch());
-        return fetch != null && sender.layer() == Layer.STORAGE && fetch.awaited.get(sender.index());
-    }
+    public boolean awaits(Peer sender, Pieces answer) {
+Fetch fetch = fetches.get(answer.batch());
+return fetch != null && (sender instanceof NodeId node ? node.layer() == Layer.STORAGE && fetch.awaited.get(node.index()) : fetch.leavers.contains(sender));
+}
 
-    public void receive(NodeId sender, Pieces answer) {
-        if (awaits(sender, answer)) {
-            Objects.requireNonNull(fetches.get(answer.batch())).onAnswer(sender, answer.pieces());
-        }
+public void receive(Peer sender, Pieces answer) {
+if (!awaits(sender, answer)) { return; }
+Fetch fetch = Objects.requireNonNull(fetches.get(answer.batch()));
+if (sender instanceof NodeId holder) { fetch.onAnswer(holder, answer.pieces()); }
+else if (sender instanceof Guest leaver) { fetch.onAnswer(leaver, answer.pieces()); }
     }
 
     private long timeoutMillis(long atLeastMillis) {
@@ -178,7 +193,10 @@ public final class PieceFetcher {
         /** The awaited nodes that were not suspect when they were asked. Another fetch may have caught them since. */
         private final BitSet countedOn = new BitSet();
 
-        private final BitSet overdue = new BitSet();
+        /** The leavers that have been asked, each of which may answer once. */
+private final Set<Peer> leavers = new HashSet<>();
+
+private final BitSet overdue = new BitSet();
         private final BitSet served = new BitSet();
         private final Deque<NodeId> unasked = new ArrayDeque<>();
         private Clock.Timer timeout = Clock.Timer.NONE;
@@ -241,7 +259,12 @@ public final class PieceFetcher {
         }
 
         private void ask(List<NodeId> nodes) {
-            for (NodeId node : nodes) {
+var asked = new ArrayList<Peer>(nodes);
+for (NodeId node : nodes) {
+if (certified.header().epochNumber() < epoch && host.network().isConnected(Guest.leaver(node))) {
+asked.add(Guest.leaver(node));
+leavers.add(Guest.leaver(node));
+}
                 if (!awaited.get(node.index())) {
                     awaited.set(node.index());
                     askedMillis[node.index()] = host.clock().steadyMillis();
@@ -251,7 +274,7 @@ public final class PieceFetcher {
                 }
             }
             host.network()
-                    .sendToAll(nodes, new PieceRequest(batch, certified.header().expiryMillis()));
+                    .sendToAll(asked, new PieceRequest(batch, certified.header().expiryMillis()));
         }
 
         /** The timeout is computed again when it fires, because answers to other fetches may have lengthened it. */
@@ -296,16 +319,21 @@ public final class PieceFetcher {
             }
         }
 
-        void onOffer(NodeId sender, List<Piece> offered) {
-            if (take(sender, offered)) {
+        void onAnswer(Guest leaver, List<Piece> offered) {
+leavers.remove(leaver);
+if (take(leaver, leaver.seat(), offered)) { served.set(leaver.seat().index()); }
+if (lacking() == 0) { finish(); }
+}
+
+void onOffer(NodeId sender, List<Piece> offered) { if (take(sender, sender, offered)) {
                 served.set(sender.index());
             } else if (signers.get(sender.index()) || !offered.isEmpty()) {
                 suspect(sender.index());
             }
         }
 
-        /** Whether the sender gave its own piece, or enough others to finish with. */
-        private boolean take(NodeId sender, List<Piece> offered) {
+        /** Whether the sender gave that seat's piece, or enough others to finish with. */
+private boolean take(Peer sender, NodeId seat, List<Piece> offered) {
             for (Piece piece : offered.subList(0, Math.min(offered.size(), code.piecesNeeded()))) {
                 switch (verifier.batches().piece(certified.header(), piece)) {
                     case Rejected<Piece>(Fault fault) -> {
@@ -319,11 +347,11 @@ public final class PieceFetcher {
                     }
                 }
             }
-            if (offered.isEmpty() && signers.get(sender.index())) {
+            if (offered.isEmpty() && signers.get(seat.index())) {
                 host.monitor().count("pieces.refused", 1);
             }
             return pieces.size() == code.piecesNeeded()
-                    || offered.stream().anyMatch(piece -> piece.index() == code.pieceOf(sender.index(), batch));
+                    || offered.stream().anyMatch(piece -> piece.index() == code.pieceOf(seat.index(), batch));
         }
 
         void finish() {

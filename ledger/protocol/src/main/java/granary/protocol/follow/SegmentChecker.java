@@ -1,5 +1,6 @@
 package granary.protocol.follow;
 
+import granary.protocol.genesis.Epoch;
 import java.util.function.Consumer;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.verify.Verifier;
@@ -78,7 +79,7 @@ final class SegmentChecker {
     void onHeadMoved() {
         BlockHeader head = listener.head();
         Epoch present = verifier.epoch();
-        BlockHeader opening = head.epoch() < present.number() ? present.at(head.epoch() + 1).opening() : null;
+        BlockHeader opening = head.epoch() < present.number() ? verifier.at(head.epoch() + 1).opening() : null;
         walk.stop();
         anchors.want(head.height() + 1);
         if (opening != null && !opening.equals(nextOpening)) {
@@ -92,7 +93,7 @@ final class SegmentChecker {
         BlockHeader head = listener.head();
         Epoch present = verifier.epoch();
         return (nextOpening != null && head.height() >= nextOpening.height())
-                || (head.isOpening() && head.epoch() <= present.number() && !head.equals(present.at(head.epoch()).opening()));
+                || (head.isOpening() && head.epoch() <= present.number() && !head.equals(verifier.at(head.epoch()).opening()));
     }
 
     void hold() {

@@ -21,15 +21,23 @@ public final class AbsenceDetector {
      */
     private static final long TOGETHER_MILLIS = 15_000;
 
-    private final Epoch epoch;
+    
     private final Clock clock;
     private final Runnable wasAway;
     private final Map<NodeId, Long> brokenMillis = new HashMap<>();
 
-    public AbsenceDetector(Epoch epoch, Clock clock, Runnable wasAway) {
+    private Epoch epoch;
+
+public AbsenceDetector(Epoch epoch, Clock clock, Runnable wasAway) {
         this.epoch = epoch;
         this.clock = clock;
         this.wasAway = wasAway;
+    }
+
+    /** The links that a change of epoch takes from their seats are no sign of anything. */
+    public void enter(Epoch next) {
+        epoch = next;
+        brokenMillis.clear();
     }
 
     public void onDisconnected(NodeId peer) {

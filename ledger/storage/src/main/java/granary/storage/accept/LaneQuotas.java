@@ -87,11 +87,20 @@ public final class LaneQuotas {
         this.clock = clock;
         this.pieceStore = pieceStore;
         epoch.lanes().forEach(lane -> byLane.put(lane, new Quota(epoch, lane, clock.steadyMillis())));
-        for (SignedHeader signed : pieceStore.unordered()) {
+        for (SignedHeader signed : pieceStore.unorderedIn(epoch)) {
             if (!epoch.hasLane(signed.header().disperser())) {
                 throw new UnreadableDataException("a stored batch is in no lane");
             }
             count(BatchKey.of(signed.header()), signed.header());
+        }
+    }
+
+    /** Quotas start afresh in each epoch, but a lane stays suspended unless its key has changed. */
+    public void keepSuspensionsOf(LaneQuotas earlier) {
+        for (Quota quota : earlier.byLane.values()) {
+            if (quota.voidBatch != null) {
+                suspendFor(quota.voidBatch);
+            }
         }
     }
 
@@ -174,8 +183,7 @@ public final class LaneQuotas {
     boolean wouldSuspend(BatchHeader header) {
         Quota quota = byLane.get(header.disperser());
         long chainMillis = pieceStore.followed().timeMillis();
-        return quota != null
-                && header.cutMillis() <= chainMillis + epoch.timing().batchLifetimeMillis()
+        return quota != null && Suspension.isOfPresentKey(header, epoch) && header.cutMillis() <= chainMillis + epoch.timing().batchLifetimeMillis()
                 && Suspension.outlasts(header, chainMillis, epoch.timing())
                 && (quota.voidBatch == null || Suspension.supersedes(header, quota.voidBatch, epoch.timing()));
     }

@@ -18,6 +18,8 @@ import granary.storage.store.StorageTable;
  * <p>It signs once it has followed the chain to the tip and owes no piece. It is ready once nothing that it can
  * have signed before this start can still be ordered, and it has a piece of every batch up to then. Later gaps do not
  * count: no certificate relies on this node for them, and any disperser can cause them for as long as it likes.
+ *
+ * <p>A newcomer's history runs up to the block that gives it its seat, since certificates relied on that seat until then.
  */
 public final class StorageReadiness {
     /**
@@ -37,14 +39,15 @@ public final class StorageReadiness {
         COMPLETE
     }
 
-    private final NodeIdentity identity;
+    
     private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
     private final MissingPieces missing;
     private final boolean diskWasEmpty;
     private final OldPromises oldPromises;
-    private boolean lost;
+    private NodeIdentity identity;
+private boolean lost;
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
@@ -79,7 +82,9 @@ public final class StorageReadiness {
         disk.sync(writes, synced);
     }
 
-    public boolean isLost() {
+    public void enter(NodeIdentity next) { identity = next; }
+
+public boolean isLost() {
         return lost;
     }
 
@@ -87,7 +92,7 @@ public final class StorageReadiness {
         return reachedTip && !behind;
     }
 
-    boolean maySign() {
+    public boolean maySign() {
         return isAtTip() && missing.owed().size() == 0;
     }
 
@@ -120,11 +125,10 @@ public final class StorageReadiness {
         if (extendingHistory) {
             historyEnd = missing.gaps().end();
         }
-        extendingHistory = !isAtTip() || mayOweMore();
+        extendingHistory = !isAtTip() || mayOweMore() || !hasFollowedToItsSeat();
         if (completeness == Completeness.INCOMPLETE
                 && maySign()
-                && !mayOweMore()
-                && missing.gaps().isEmptyBefore(historyEnd)) {
+                && !mayOweMore() && hasFollowedToItsSeat() && missing.gaps().isEmptyBefore(historyEnd)) {
             complete();
         }
     }
@@ -147,13 +151,20 @@ public final class StorageReadiness {
         if (completeness == Completeness.COMPLETE) {
             return NodeStatus.ready(height);
         }
-        String detail = missing.size() == 0 && mayOweMore()
+        if (missing.size() == 0 && !hasFollowedToItsSeat()) {
+return new NodeStatus(NodeStatus.State.REFILLING, height, "following the chain until its epoch opens");
+}
+String detail = missing.size() == 0 && mayOweMore()
                 ? "following the chain until nothing that it may have signed before this start can be ordered"
                 : "rebuilding " + missing.size() + " pieces that it lacks";
         return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
     }
 
-    private boolean mayOweMore() {
+    private boolean hasFollowedToItsSeat() {
+return identity.isSeated() && pieceStore.followed().epoch() >= identity.epoch().number();
+}
+
+private boolean mayOweMore() {
         return oldPromises.mayBeOrderedAfter(pieceStore.followed().timeMillis());
     }
 

@@ -1,5 +1,6 @@
 package granary.storage.repair;
 
+import granary.protocol.verify.ExecutionVerifier;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
@@ -36,10 +37,10 @@ final class PieceDeleter {
     /** Expired pieces are deleted this many at a time. */
     private static final int PIECES_PER_WRITE = 256;
 
-    private final Verifier verifier;
+    
     private final Host host;
     private final Disk disk;
-    private final Committee executors;
+    
 
     /** The digests of the last blocks followed, by height. A block is here only once all that it changed is written. */
     private final NavigableMap<Long, Hash> followed = new TreeMap<>();
@@ -50,7 +51,8 @@ final class PieceDeleter {
     /** The lowest sealed block that this node knows of and has yet to follow. */
     private @Nullable Attestation ahead;
 
-    private int lastAsked;
+    private Verifier verifier;
+private int lastAsked;
     private long nextAskMillis = Long.MIN_VALUE;
     private long sealedMillis;
     private boolean deleting;
@@ -59,11 +61,14 @@ final class PieceDeleter {
         this.host = host;
         this.disk = disk;
         verifier = identity.verifier();
-        executors = identity.epoch().execution();
+        
         lastAsked = identity.self().index();
     }
 
-    /** Call this once the changes that the segment caused are written. */
+    /** Only a seal of the present epoch counts, since retired keys could seal a branch that lost. */
+void enter(Verifier next) { verifier = next; }
+
+/** Call this once the changes that the segment caused are written. */
     void onFollowed(ChainSegment segment) {
         segment.blocks().forEach(block -> followed.put(block.height(), block.digest()));
         Attestation reached = ahead;
@@ -86,7 +91,8 @@ final class PieceDeleter {
             return;
         }
         asked.clear(executor.index());
-        host.workers().run(() -> verifier.execution().agreed(seal.attestation(), seal.executors()), verdict -> {
+        ExecutionVerifier present = verifier.execution();
+host.workers().run(() -> present.agreed(seal.attestation(), seal.executors()), verdict -> {
             switch (verdict) {
                 case Verified<Attestation> sealed -> onSealed(sealed.value());
                 case Rejected<Attestation>(Fault fault) -> host.monitor().blame(executor, fault);
@@ -110,9 +116,9 @@ final class PieceDeleter {
         long nowMillis = host.clock().steadyMillis();
         if (nowMillis >= nextAskMillis && !expiredBefore(Long.MAX_VALUE, 1).isEmpty()) {
             nextAskMillis = nowMillis + ASK_MILLIS;
-            lastAsked = (lastAsked + 1) % executors.size();
+            lastAsked = (lastAsked + 1) % verifier.epoch().execution().size();
             asked.set(lastAsked);
-            host.network().send(executors.node(lastAsked), new StorageMessage.SealRequest());
+            host.network().send(NodeId.execution(lastAsked), new StorageMessage.SealRequest());
         }
     }
 

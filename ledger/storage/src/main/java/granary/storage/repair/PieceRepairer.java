@@ -1,5 +1,9 @@
 package granary.storage.repair;
 
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Layer;
+import granary.protocol.dispersal.Suspension;
+import granary.protocol.verify.Verifier;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
@@ -30,7 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. */
+/** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. A newcomer first tries to copy each. */
 public final class PieceRepairer {
     /** The batches that may be under repair at once. */
     private static final int MAX_BATCHES = 256;
@@ -41,7 +45,7 @@ public final class PieceRepairer {
 
     private record Rebuilt(StoredPiece holding, @Nullable Verified<Evidence> evidence) {}
 
-    private final NodeIdentity identity;
+    private final NodeId self;
     private final Host host;
     private final MissingPieces missing;
     private final PieceIndex index;
@@ -49,10 +53,12 @@ public final class PieceRepairer {
     private final EvidenceStore evidenceStore;
     private final Runnable repaired;
     private final PieceFetcher fetcher;
-    private final RepairPacer pace;
+    private final PieceCopier copier;
+private final RepairPacer pace;
     private final GapFillPacer gapPace;
     private final Map<Hash, Repair> repairs = new HashMap<>();
-    private long bytesInRepair;
+    private NodeIdentity identity;
+private long bytesInRepair;
     private long gapsCounted;
     private boolean paused;
     private long nextAnnouncementMillis = Long.MIN_VALUE;
@@ -66,20 +72,28 @@ public final class PieceRepairer {
             EvidenceStore evidenceStore,
             Runnable repaired) {
         this.identity = identity;
-        this.host = host;
+        self = identity.self();
+this.host = host;
         this.missing = missing;
         this.index = index;
         this.readiness = readiness;
         this.evidenceStore = evidenceStore;
         this.repaired = repaired;
         fetcher = new PieceFetcher(identity.verifier(), host);
-        gapPace = new GapFillPacer(host.clock(), host.random());
+        copier = new PieceCopier(identity, host);
+gapPace = new GapFillPacer(host.clock(), host.random());
         pace = new RepairPacer(identity.epoch().storage(), host.clock());
     }
 
-    public void onPieces(NodeId sender, Pieces pieces) {
-        fetcher.receive(sender, pieces);
-    }
+    public void enter(NodeIdentity next) {
+identity = next;
+fetcher.enter(next.verifier());
+copier.enter(next);
+}
+
+public void connected(Peer peer) { copier.connected(peer); }
+
+public void onPieces(Peer sender, Pieces pieces) { if (!copier.receive(sender, pieces)) { fetcher.receive(sender, pieces); } }
 
     public void onRepairing(NodeId other) {
         pace.onRepairing(other);
@@ -95,7 +109,8 @@ public final class PieceRepairer {
     /** The queues have been cleared, so the repairs that are under way must come to nothing. */
     public void abandonAll() {
         repairs.keySet().forEach(fetcher::cancel);
-        repairs.clear();
+        copier.cancelAll();
+repairs.clear();
         bytesInRepair = 0;
     }
 
@@ -106,8 +121,9 @@ public final class PieceRepairer {
         if (repairs.size() > MAX_BATCHES / 2 || bytesInRepair > MAX_BYTES / 2) {
             return;
         }
-        while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
-            long waitMillis = pace.waitMillis();
+        pace.shareWithNewcomers(identity.isSeated() ? 0 : otherNewcomers());
+while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
+            long waitMillis = Math.max(pace.waitMillis(), copier.waitMillis());
             if (waitMillis > 0) {
                 pauseFor(waitMillis);
             } else if (!repairNextOf(missing.owed()) && !fillGap()) {
@@ -119,7 +135,13 @@ public final class PieceRepairer {
         }
     }
 
-    /** A node that has lost its disk counts as faulty until it is complete, so its gaps are not paced separately. */
+    private long otherNewcomers() {
+return host.membership().pending().stream()
+.flatMap(pending -> pending.charter().terms().newcomersSince(identity.epoch().terms()).stream())
+.filter(seat -> seat.layer() == Layer.STORAGE && !seat.equals(self)).count();
+}
+
+/** A node that has lost its disk counts as faulty until it is complete, so its gaps are not paced separately. */
     private boolean fillGap() {
         long waitMillis =
                 readiness.isLost() ? 0 : gapPace.waitMillis(missing.gaps().size(), pace.repairers());
@@ -145,8 +167,7 @@ public final class PieceRepairer {
     private boolean repairNextOf(RepairQueue backlog) {
         RepairQueue.Item item = backlog.take();
         if (item != null) {
-            pace.charge(item.batch().header().length());
-            announce();
+            
             new Repair(backlog, item).start();
         }
         return item != null;
@@ -156,7 +177,7 @@ public final class PieceRepairer {
         long nowMillis = host.clock().steadyMillis();
         if (missing.size() > BULK_PIECES && nowMillis >= nextAnnouncementMillis) {
             nextAnnouncementMillis = nowMillis + RepairPacer.ANNOUNCE_MILLIS;
-            host.network().sendToAll(identity.epoch().storage().nodesExcept(identity.self()), new Repairing());
+            host.network().sendToAll(identity.others(Layer.STORAGE), new Repairing());
         }
     }
 
@@ -164,16 +185,16 @@ public final class PieceRepairer {
      * Runs as a task. A wrongly coded batch has no piece to rebuild. The pieces that show this are kept in its place, so
      * that every later reader can reach the same verdict.
      */
-    private Rebuilt rebuild(SignedHeader signedHeader, List<Verified<Piece>> fetched) {
+    private Rebuilt rebuild(Verifier verifier, SignedHeader signedHeader, List<Verified<Piece>> fetched) {
         BatchHeader header = signedHeader.header();
-        BatchCode code = identity.verifier().batches().code();
+        BatchCode code = verifier.batches().code();
         List<Piece> pieces = fetched.stream().map(Verified::value).toList();
         Optional<BatchCode.Coded> coded = code.rebuild(header, pieces);
         if (coded.isPresent()) {
-            Piece own = coded.get().pieces().get(code.pieceOf(identity.self().index(), header.id()));
+            Piece own = coded.get().pieces().get(code.pieceOf(self.index(), header.id()));
             return new Rebuilt(new StoredPiece(header, List.of(own)), null);
         }
-        Verdict<Evidence> evidence = identity.verifier().evidence(new Evidence.VoidBatch(signedHeader, pieces));
+        Verdict<Evidence> evidence = verifier.evidence(new Evidence.VoidBatch(signedHeader, pieces));
         return new Rebuilt(
                 new StoredPiece(header, pieces), evidence instanceof Verified<Evidence> proven ? proven : null);
     }
@@ -196,8 +217,23 @@ public final class PieceRepairer {
                 return;
             }
             bytesInRepair += batch.header().length();
-            fetcher.fetch(batch, pieces -> {
-                host.workers().runInBackground(() -> rebuild(batch.signedHeader(), pieces), this::keep);
+            if (copier.canCopy(batch.header())) {
+copier.copy(batch.header(), copied -> copied.ifPresentOrElse(this::keepCopy, this::fetch));
+} else { fetch(); }
+}
+
+private void keepCopy(Piece own) {
+host.monitor().count("pieces_copied", 1);
+pace.onCopied(batch.header().length());
+keep(new Rebuilt(new StoredPiece(batch.header(), List.of(own)), null));
+}
+
+private void fetch() {
+pace.charge(batch.header().length());
+announce();
+fetcher.fetch(batch, pieces -> {
+Verifier verifier = identity.verifier();
+host.workers().runInBackground(() -> rebuild(verifier, batch.signedHeader(), pieces), this::keep);
             });
         }
 
@@ -206,12 +242,7 @@ public final class PieceRepairer {
                 return;
             }
             if (rebuilt.evidence() != null) {
-                host.monitor()
-                        .blame(
-                                Objects.requireNonNull(
-                                                rebuilt.evidence().value().accused())
-                                        .asPeer(),
-                                Fault.BAD_CODING);
+                if (Suspension.isOfPresentKey(batch.header(), identity.epoch())) { host.monitor().blame(batch.header().disperser().asPeer(), Fault.BAD_CODING); }
                 evidenceStore.keep(rebuilt.evidence());
             }
             host.monitor().count("pieces_repaired", 1);

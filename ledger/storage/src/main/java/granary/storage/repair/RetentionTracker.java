@@ -1,5 +1,6 @@
 package granary.storage.repair;
 
+import granary.protocol.verify.Verifier;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
@@ -26,7 +27,7 @@ public final class RetentionTracker {
     /** How often a starting node checks whether it has reached the tip. */
     private static final long REVIEW_MILLIS = 250;
 
-    private final NodeIdentity identity;
+    
     private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
@@ -37,7 +38,9 @@ public final class RetentionTracker {
     private final ChainFollower follower;
     private final PieceDeleter deleter;
     private final Runnable abandonRepairs;
-    private int unwrittenSegments;
+    private NodeIdentity identity;
+private EarlierPieces earlier;
+private int unwrittenSegments;
 
     /** Until a segment has extended its last block, that may be one that was given up, and so may what it owes. */
     private boolean hasFollowed;
@@ -61,7 +64,8 @@ public final class RetentionTracker {
         this.queued = queued;
         this.written = written;
         this.abandonRepairs = abandonRepairs;
-        deleter = new PieceDeleter(identity, host, disk);
+        earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
+deleter = new PieceDeleter(identity, host, disk);
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
     }
@@ -72,7 +76,20 @@ public final class RetentionTracker {
         reviewUntilAtTip();
     }
 
-    public void receive(NodeId orderer, ChainMessage message) {
+    public void enter(NodeIdentity next) {
+identity = next;
+earlier = new EarlierPieces(disk, pieceStore, missing, next.epoch().number());
+deleter.enter(next.verifier());
+follower.enter(next.verifier());
+review();
+}
+
+/** Whether this node holds its piece of all that was ordered before the present epoch. */
+public boolean isComplete() { return earlier.areAllHeld(); }
+
+public void connected(NodeId orderer) { follower.connected(orderer); }
+
+public void receive(NodeId orderer, ChainMessage message) {
         follower.receive(orderer, message);
         review();
     }
@@ -88,6 +105,7 @@ public final class RetentionTracker {
             follower.resume();
         }
         readiness.review(follower);
+if (!follower.isAstray()) { earlier.review(); }
         host.monitor().gauge("pieces_missing", missing.size());
     }
 
@@ -115,6 +133,7 @@ public final class RetentionTracker {
         readiness.recordLoss(writes);
         readiness.onRewind();
         pieceStore.rewind(writes);
+earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
         disk.write(writes, () -> {
             deleter.onRewind();
             review();
@@ -158,12 +177,13 @@ public final class RetentionTracker {
      * that nobody may have.
      */
     private void noteMissing(PieceStore.Lacking lacking, Writes writes) {
-        if (!identity.verifier().storage().certificate(lacking.certificate()).holds()) {
+        Verifier ofBlock = identity.verifier().at(lacking.epoch());
+if (!ofBlock.storage().certificate(lacking.certificate()).holds()) {
             host.monitor().count("false_certificates", 1);
             return;
         }
-        for (CertifiedBatch batch : lacking.batches()) {
-            boolean owed = batch.holders().contains(identity.self().index());
+        boolean hadTheSeat = ofBlock.epoch().keyOf(identity.self()).equals(identity.signer().publicKey());
+for (CertifiedBatch batch : lacking.batches()) { boolean owed = hadTheSeat && batch.holders().contains(identity.self().index());
             if (owed && !readiness.isLost()) {
                 readiness.recordLoss(writes);
             }

@@ -54,7 +54,7 @@ public final class PieceStore {
     }
 
     /** The batches of one block whose pieces this node lacks. The block's certificate has not been verified yet. */
-    public record Lacking(AvailabilityCertificate certificate, List<CertifiedBatch> batches) {}
+    public record Lacking(long epoch, AvailabilityCertificate certificate, List<CertifiedBatch> batches) {}
 
     private record Current(SignedHeader signed, State state) implements Encodable {
         static Current read(LayoutReader in) {
@@ -125,10 +125,11 @@ public final class PieceStore {
         return stateOf(key) == State.HELD;
     }
 
-    public List<SignedHeader> unordered() {
+    /** Returns the batches of that epoch that are held here and may yet be ordered. */
+public List<SignedHeader> unorderedIn(Epoch present) {
         return current.values().stream()
                 .filter(batch -> batch.state() == State.HELD)
-                .map(Current::signed)
+                .map(Current::signed).filter(signed -> signed.header().epochNumber() == present.number())
                 .toList();
     }
 
@@ -181,7 +182,7 @@ public final class PieceStore {
             }
             if (!unknown.isEmpty()) {
                 List<CertifiedBatch> all = block.certificate().certified();
-                lacking.add(new Lacking(
+                lacking.add(new Lacking(block.header().epoch(), 
                         block.certificate(), unknown.stream().mapToObj(all::get).toList()));
             }
         }

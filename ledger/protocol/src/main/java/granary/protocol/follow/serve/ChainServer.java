@@ -1,5 +1,6 @@
 package granary.protocol.follow.serve;
 
+import granary.protocol.genesis.ClientId;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.NodeId;
@@ -204,6 +205,6 @@ public final class ChainServer {
     }
 
     private SharedRate rateOf(Peer peer) {
-        return peer instanceof NodeId ? nodes : members;
+        return peer instanceof ClientId ? members : nodes;
     }
 }
