@@ -13,21 +13,22 @@ import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
+import granary.protocol.charter.Charter;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -38,6 +39,7 @@ import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +59,8 @@ import org.slf4j.LoggerFactory;
  *       that it has finished. It stays halted until it is restarted.
  * </ul>
  *
- * <p>The block log and its echoes go on in all three.
+ * <p>The block log and its echoes go on in all three. Entering an epoch changes no state, and the ledger stays in memory.
+ * A newcomer does all of this but sign and echo. A leaver drops its ledger, and only serves its block log.
  */
 public final class ExecutionNode implements NodeMachine {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutionNode.class);
@@ -76,12 +79,15 @@ public final class ExecutionNode implements NodeMachine {
     private final LogReader reader;
     private final StateSyncClient stateSyncClient;
     private final HistoryRepair repair;
-    private final OperatorRequestHandler operators;
+    private final EvidenceStore evidenceStore;
+    private final ClientRouter clients;
     private final Replica.Context replicaContext;
     private final ExecutionReporter reports;
     private final VoidBatchReporter voidBatches;
     private final EarlyWatches earlyWatches;
     private final LedgerStatus ledgerStatus;
+    private final long heapBytes;
+    private NodeIdentity identity;
 
     /** The replica is null while a ledger is being loaded, and once the node has halted. */
     private @Nullable Replica replica;
@@ -91,12 +97,26 @@ public final class ExecutionNode implements NodeMachine {
     private long lastHeight;
 
     public ExecutionNode(NodeIdentity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
+        this(identity, host, disk, opening, tuning, Long.MAX_VALUE);
+    }
+
+    /** The node is ready for no charter that needs more than this heap. */
+    public ExecutionNode(
+            NodeIdentity identity,
+            Host host,
+            Disk disk,
+            OpeningAccounts opening,
+            ExecutionTuning tuning,
+            long heapBytes) {
+        this.identity = identity;
+        this.heapBytes = heapBytes;
         this.host = host;
         this.opening = opening;
         Verifier verifier = identity.verifier();
         Epoch epoch = identity.epoch();
         timing = epoch.timing();
-        var evidenceStore = new EvidenceStore(disk);
+        evidenceStore = new EvidenceStore(disk);
+        evidenceStore.enter(verifier);
         var events = new Events();
         archive = new Archive(identity, host, disk);
         index = new EntryIndex(host, disk, archive, tuning.indexing(), tuning.segmentBlocks());
@@ -122,17 +142,23 @@ public final class ExecutionNode implements NodeMachine {
                 tuning.snapshots().stallMillis(),
                 seed -> Ledger.open(epoch, opening, seed));
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
-        operators = new OperatorRequestHandler(epoch, host, archive, evidenceStore);
+        var operators = new OperatorRequestHandler(epoch, host, archive, evidenceStore);
         reports = new ExecutionReporter(epoch, host);
         voidBatches = new VoidBatchReporter(epoch, host.network());
-        replicaContext = new Replica.Context(
-                identity, host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
+        replicaContext =
+                new Replica.Context(host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
         earlyWatches = new EarlyWatches(epoch);
+        clients = new ClientRouter(
+                host.monitor(), earlyWatches, operators, chain.server(), () -> Optional.ofNullable(replica));
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
 
     @Override
     public void start() {
+        if (hasLeft()) {
+            chain.leave();
+            return;
+        }
         chain.start();
         load();
         host.clock().every(TICK_MILLIS, () -> {
@@ -142,13 +168,37 @@ public final class ExecutionNode implements NodeMachine {
     }
 
     @Override
+    public void enter(NodeIdentity next) {
+        identity = next;
+        lastSeal = null;
+        if (hasLeft()) {
+            chain.leave();
+            stopLedger();
+            return;
+        }
+        evidenceStore.enter(next.verifier());
+        archive.enter(next.epoch());
+        reports.enter(next.epoch());
+        voidBatches.enter(next.epoch());
+        attestor.enter(next);
+        repair.enter(next);
+        stateSyncClient.enter(next);
+        withReplica(current -> current.enter(next));
+        supply.enter(next.verifier());
+        // This comes last, because it lets the ledger run on.
+        chain.enter(next);
+    }
+
+    @Override
     public void receive(Peer sender, Message message) {
         if (message instanceof ChainMessage about) {
             chain.receive(sender, about);
             return;
         }
         switch (sender) {
-            case ClientId client -> fromClient(client, message);
+            case ClientId client -> clients.route(client, message);
+            case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
+            case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
             case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
             default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
@@ -157,9 +207,7 @@ public final class ExecutionNode implements NodeMachine {
 
     @Override
     public void connected(Peer peer) {
-        if (peer instanceof NodeId node) {
-            chain.connected(node);
-        }
+        chain.connected(peer);
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
             withReplica(current -> reports.onConnected(node, current.height()));
         }
@@ -169,41 +217,46 @@ public final class ExecutionNode implements NodeMachine {
     public void disconnected(Peer peer) {
         chain.server().disconnected(peer);
         if (peer instanceof ClientId client) {
-            earlyWatches.disconnected(client);
-            withReplica(current -> current.clients().disconnected(client));
+            clients.disconnected(client);
         }
     }
 
     @Override
     public NodeStatus status() {
+        if (hasLeft()) {
+            return new NodeStatus(
+                    NodeStatus.State.CATCHING_UP, lastHeight, "it has left, and only serves its block log");
+        }
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
         return chain.status().amend(ledgerStatus.of(replica, lastHeight));
     }
 
-    private void fromClient(ClientId client, Message message) {
-        switch (message) {
-            case ClientMessage.Watch watch when replica == null -> earlyWatches.hold(client, watch);
-            case ClientMessage.Watch watch ->
-                withReplica(current -> current.clients().watch(client, watch));
-            case ClientMessage.Read read ->
-                withReplica(current -> current.clients().read(client, read));
-            case OperatorMessage.RecordsRequest request ->
-                withReplica(current -> current.clients().records(client, request));
-            case ClientMessage.Lookup lookup ->
-                withReplica(current -> current.clients().lookup(client, lookup));
-            case ClientMessage.RefusalsRequest request ->
-                withReplica(current -> current.clients().refusals(client, request));
-            case ClientMessage.KeyLogRequest request ->
-                withReplica(current -> current.clients().keyLog(client, request));
-            case ClientMessage.IndexRequest request ->
-                withReplica(current -> current.indexServer().ask(client, request));
-            case OperatorMessage.RootsRequest request -> operators.roots(client, request);
-            case OperatorMessage.LastFinalRequest request -> chain.server().onLastFinalRequest(client, request);
-            case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
-            default -> host.monitor().blame(client, Fault.UNEXPECTED_MESSAGE);
+    /** Its predecessors will leave, so it must have the whole chain, every result and the key logs, as well as the state. */
+    @Override
+    public Optional<String> obstacleTo(Charter charter) {
+        var needed = HeapRequirement.after(identity.epoch(), charter.terms(), opening, replicaContext.tuning());
+        NodeStatus status = status();
+        if (!needed.isMetBy(heapBytes)) {
+            return Optional.of("it must be restarted with " + needed.inWords());
         }
+        if (status.state() != NodeStatus.State.READY || !isComplete()) {
+            return Optional.of(status.detail());
+        }
+        return lastSeal == null ? Optional.of("its state has yet to match a seal of this epoch") : Optional.empty();
+    }
+
+    @Override
+    public boolean isComplete() {
+        return replica != null
+                && replica.height() >= identity.epoch().start().height()
+                && archive.gap().isClosed()
+                && chain.isComplete();
+    }
+
+    private boolean hasLeft() {
+        return identity.role() == Role.LEAVER;
     }
 
     private void fromExecutor(NodeId peer, Message message) {
@@ -213,10 +266,18 @@ public final class ExecutionNode implements NodeMachine {
                 chain.onAttested(peer, attestation.statement());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
+            case ExecutionMessage.Chunk chunk -> stateSyncClient.receive(peer, chunk);
+            default -> answer(peer, message);
+        }
+    }
+
+    /** A newcomer may ask for what a peer may. Nothing that it says counts. */
+    private void answer(Peer peer, Message message) {
+        switch (message) {
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
             case ExecutionMessage.ChunkRequest request ->
                 withReplica(current -> current.stateSyncServer().receive(peer, request));
-            case ExecutionMessage.Chunk chunk -> stateSyncClient.receive(peer, chunk);
+
             default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
         }
     }
@@ -235,12 +296,14 @@ public final class ExecutionNode implements NodeMachine {
                 }
             }
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
-            case StorageMessage.Pieces pieces -> {
-                supply.receive(peer, pieces);
-                repair.receive(peer, pieces);
-            }
+            case StorageMessage.Pieces pieces -> onPieces(peer, pieces);
             default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
         }
+    }
+
+    private void onPieces(Peer holder, StorageMessage.Pieces pieces) {
+        supply.receive(holder, pieces);
+        repair.receive(holder, pieces);
     }
 
     private void tick(Replica current) {
@@ -253,11 +316,11 @@ public final class ExecutionNode implements NodeMachine {
 
     private void load() {
         archive.restore(opening, restored -> {
-            if (haltedBecause != null) {
+            if (haltedBecause != null || hasLeft()) {
                 return;
             }
             LedgerHead head = restored.ledger().head();
-            replica = new Replica(replicaContext, restored);
+            replica = new Replica(replicaContext, identity, restored);
             earlyWatches.handTo(replica.clients());
             if (head.height() > 0) {
                 attestor.attest(
@@ -275,6 +338,10 @@ public final class ExecutionNode implements NodeMachine {
         }
         haltedBecause = reason + "; stop this node, empty its data folder, and start it again";
         LOG.error("Halted: {}.", haltedBecause);
+        stopLedger();
+    }
+
+    private void stopLedger() {
         stateSyncClient.stop();
         repair.stop();
         closeReplica();
@@ -359,6 +426,11 @@ public final class ExecutionNode implements NodeMachine {
         @Override
         public long tipHeight() {
             return follower.tip().height();
+        }
+
+        @Override
+        public boolean isInPresentEpoch() {
+            return follower.hasHeardPresentQuorum();
         }
 
         @Override

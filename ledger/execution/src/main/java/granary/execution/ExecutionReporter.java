@@ -16,8 +16,8 @@ final class ExecutionReporter {
     /** Progress is reported after this much weight has run. It is a small part of the backpressure window. */
     private static final int NEWS_WEIGHT = 2048;
 
-    private final Epoch epoch;
     private final Host host;
+    private Epoch epoch;
     private long reportedMillis;
     private int untoldWeight;
 
@@ -25,6 +25,10 @@ final class ExecutionReporter {
         this.epoch = epoch;
         this.host = host;
         reportedMillis = host.clock().steadyMillis() - REPEAT_MILLIS;
+    }
+
+    void enter(Epoch next) {
+        epoch = next;
     }
 
     void ran(long height, int weight) {

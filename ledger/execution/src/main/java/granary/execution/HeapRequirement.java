@@ -2,19 +2,19 @@ package granary.execution;
 
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.keys.KeyWindow;
-import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.RecordLimits;
+import granary.protocol.genesis.Terms;
+import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.Keyring;
-import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Computes the heap that an executor needs in the worst case that members can cause. Blocks are final, so an executor
- * that ran out of memory on one would die again at each restart. Genesis bounds every part, and journal/id-window.md
+ * that ran out of memory on one would die again at each restart. The charters bound every part, and journal/id-window.md
  * and journal/one-register.md have the measurements.
  *
  * @param ids the most that the id window can hold
@@ -94,18 +94,28 @@ public record HeapRequirement(
     private static final long PINNED_RUN_BYTES = 96L << 20;
 
     public static HeapRequirement of(Epoch epoch, ExecutionTuning tuning) {
-        long ids = BlockBudget.maxWeightWithin(epoch.capacity(), IdWindow.spanMillis(epoch.timing()))
-                + tuning.checkpoints().mostUnindexedResults();
-        List<RecordLimits> limits = epoch.capacity().limits();
+        return under(epoch, Stream.empty(), tuning);
+    }
+
+    /** Returns what an executor will need if a charter with these terms follows that epoch. */
+    public static HeapRequirement after(Epoch epoch, Terms next, OpeningAccounts opening, ExecutionTuning tuning) {
+        return under(epoch, Stream.of(next), tuning).withOpening(of(epoch, opening).openingBytes);
+    }
+
+    private static HeapRequirement under(Epoch epoch, Stream<Terms> coming, ExecutionTuning tuning) {
+        var most = new GreatestTerms(Stream.concat(epoch.history().stream().map(Epoch::terms), coming)
+                .toList());
+        Timing timing = epoch.timing();
+        long unindexed = tuning.checkpoints().mostUnindexedResults();
         return new HeapRequirement(
-                ids,
-                limits.stream().mapToLong(RecordLimits::accounts).sum(),
-                2 * limits.stream().mapToLong(RecordLimits::holds).sum(),
+                most.weightWithin(IdWindow.spanMillis(timing)) + unindexed,
+                most.accounts(),
+                2 * most.holds(),
                 epoch.accounts().count() * LEAST_BYTES_PER_OPENING,
-                KeyWindow.mostBytes(epoch),
-                tuning.checkpoints().mostUnindexedResults(),
-                epoch.members().size(),
-                epoch.execution().size());
+                KeyWindow.mostBytes(timing, most.weightWithin(timing.idWindowMillis())),
+                unindexed,
+                most.members(),
+                most.executors());
     }
 
     /** Assumes the tuning that a member's node runs with, and one key for each founding account. */

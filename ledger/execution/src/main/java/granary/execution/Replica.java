@@ -19,6 +19,7 @@ import granary.execution.supply.ReadyBlock;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.Attestation;
 import java.util.Optional;
@@ -36,7 +37,6 @@ final class Replica {
 
     /** The parts of the node that outlive a replica. */
     record Context(
-            NodeIdentity identity,
             Host host,
             ExecutionTuning tuning,
             ExecutionReporter reports,
@@ -62,10 +62,15 @@ final class Replica {
     private final Host host;
     private final Ledger ledger;
     private final Checkpointer checkpointer;
-    private final ClientRequestHandler clients;
-    private final IndexServer indexServer;
+
     private final StateSyncServer stateSyncServer;
     private final TipTracker tipTracker;
+
+    /** The scope of the two parts that answer clients, so that no answer under way outlasts its epoch. */
+    private HostScope serving;
+
+    private ClientRequestHandler clients;
+    private IndexServer indexServer;
     private @Nullable Running running;
 
     /** Whether the log has restarted since the running block was read from it. */
@@ -76,17 +81,30 @@ final class Replica {
     private boolean paused;
     private boolean closed;
 
-    Replica(Context node, Archive.Restored restored) {
+    Replica(Context node, NodeIdentity identity, Archive.Restored restored) {
         this.node = node;
         host = node.host;
         ledger = restored.ledger();
+        ledger.enter(identity.epoch());
         checkpointer = new Checkpointer(
                 node.archive, host, restored, node.tuning.checkpoints(), node.index::afterQueued, this::advance);
-        clients = new ClientRequestHandler(node.identity, host, node.archive, restored, node.tuning.recentBlocks());
-        indexServer = new IndexServer(node.identity.epoch(), host, node.index, ledger);
-        stateSyncServer = new StateSyncServer(node.identity.epoch(), host, node.archive, node.index, ledger);
+        serving = new HostScope(host);
+        clients =
+                new ClientRequestHandler(identity, serving.host(), node.archive, restored, node.tuning.recentBlocks());
+        indexServer = new IndexServer(identity.epoch(), serving.host(), node.index, ledger);
+        stateSyncServer = new StateSyncServer(host, node.archive, node.index, ledger);
         tipTracker = new TipTracker(node.chain.follower(), node.tuning.tipLagBlocks());
         node.reader.seek(height() + 1);
+    }
+
+    /** The ledger stays as it is, and may still have blocks of earlier epochs to run. */
+    void enter(NodeIdentity next) {
+        ledger.enter(next.epoch());
+        serving.close();
+        serving = new HostScope(host);
+        clients = clients.successor(next, serving.host(), node.archive);
+        indexServer = new IndexServer(next.epoch(), serving.host(), node.index, ledger);
+        stateSyncServer.forgetSeal();
     }
 
     long height() {

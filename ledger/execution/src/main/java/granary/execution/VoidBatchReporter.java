@@ -26,13 +26,19 @@ final class VoidBatchReporter {
         }
     }
 
-    private final Epoch epoch;
+    private Epoch epoch;
     private final Network network;
     private final Map<Principal, Proof> byLane = new LinkedHashMap<>();
 
     VoidBatchReporter(Epoch epoch, Network network) {
         this.epoch = epoch;
         this.network = network;
+    }
+
+    void enter(Epoch next) {
+        epoch = next;
+        byLane.values().removeIf(proof -> !Suspension.isOfPresentKey(proof.header(), next));
+        byLane.values().forEach(proof -> proof.givenTo().clear());
     }
 
     /** A lane's further void batches repeat the report of its first, so that the proof is there when it is asked for. */

@@ -1,35 +1,22 @@
 package granary.storage;
 
-import granary.protocol.port.HostScope;
-import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
-import granary.protocol.evidence.store.EvidenceServer;
-import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
-import granary.protocol.message.NodeStatus;
-import granary.protocol.message.OperatorMessage.EvidenceRequest;
-import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
-import granary.protocol.message.StorageMessage.Repairing;
-import granary.protocol.message.StorageMessage.Sealed;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
-import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.port.NodeMachine;
-import granary.protocol.verify.Fault;
-import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.Acknowledger;
 import granary.storage.accept.LaneQuotas;
 import granary.storage.accept.LaneSharers;
@@ -38,14 +25,10 @@ import granary.storage.accept.PieceReceiver;
 import granary.storage.accept.SharedDisperser;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.accept.VoidBatchReports;
-import granary.storage.repair.PieceRepairer;
-import granary.storage.repair.PieceScrubber;
-import granary.storage.repair.RetentionTracker;
 import granary.storage.serve.PieceCache;
-import granary.storage.serve.PieceServer;
-import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import java.util.List;
+
 /**
  * The parts of a storage node that disperse batches, take pieces and sign for them. A batch belongs to one epoch, so these
  * exist only while the node has a seat, and each epoch has its own.
@@ -61,7 +44,8 @@ final class EpochIntake {
     private final SharedDisperser disperser;
     private final List<SignedHeader> fromLastIncarnation;
 
-    EpochIntake(NodeIdentity identity, Host lasting, PieceStore pieceStore, PieceCache cache, StorageReadiness readiness) {
+    EpochIntake(
+            NodeIdentity identity, Host lasting, PieceStore pieceStore, PieceCache cache, StorageReadiness readiness) {
         scope = new HostScope(lasting);
         Host host = scope.host();
         quotas = new LaneQuotas(identity.epoch(), host.clock(), pieceStore);
@@ -113,9 +97,11 @@ final class EpochIntake {
         }
     }
 
-    void disconnected(ClientId client) { sharers.onDisconnected(client); }
+    void disconnected(ClientId client) {
+        sharers.onDisconnected(client);
+    }
 
-void onFollowed(ChainSegment segment) {
+    void onFollowed(ChainSegment segment) {
         quotas.onFollowed(segment);
         loneAcknowledgements.forgetSettled();
     }

@@ -1,47 +1,32 @@
 package granary.storage;
 
-import java.util.Optional;
-import java.util.function.Consumer;
-import granary.protocol.charter.Charter;
-import granary.protocol.port.HostScope;
-import org.jspecify.annotations.Nullable;
 import granary.protocol.certificate.CertifiedBatch;
-import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.charter.Charter;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.ClientMessage.Submit;
-import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
-import granary.protocol.message.StorageMessage.PiecesOffered;
-import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Repairing;
 import granary.protocol.message.StorageMessage.Sealed;
-import granary.protocol.message.StorageMessage.SignAlone;
-import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.verify.Fault;
 import granary.storage.accept.AbsenceDetector;
-import granary.storage.accept.Acknowledger;
-import granary.storage.accept.LaneQuotas;
-import granary.storage.accept.LaneSharers;
-import granary.storage.accept.LoneAcknowledgements;
-import granary.storage.accept.PieceReceiver;
-import granary.storage.accept.SharedDisperser;
 import granary.storage.accept.StorageReadiness;
-import granary.storage.accept.VoidBatchReports;
 import granary.storage.repair.PieceRepairer;
 import granary.storage.repair.PieceScrubber;
 import granary.storage.repair.RetentionTracker;
@@ -49,7 +34,9 @@ import granary.storage.serve.PieceCache;
 import granary.storage.serve.PieceServer;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
-import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point of a storage node, which builds its parts and routes each message to one of them. A newcomer only
@@ -86,10 +73,20 @@ public final class StorageNode implements NodeMachine {
         evidenceStore.enter(identity.verifier());
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
-        retention = new RetentionTracker(identity, upkeep.host(), disk, pieceStore, missing, readiness, this::onMissing, this::onFollowed, this::abandonRepairs);
+        retention = new RetentionTracker(
+                identity,
+                upkeep.host(),
+                disk,
+                pieceStore,
+                missing,
+                readiness,
+                this::onMissing,
+                this::onFollowed,
+                this::abandonRepairs);
         absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
         server = new PieceServer(identity.epoch(), host, disk, cache);
-        repairer = new PieceRepairer(identity, upkeep.host(), missing, pieceStore.index(), readiness, evidenceStore, retention::review);
+        repairer = new PieceRepairer(
+                identity, upkeep.host(), missing, pieceStore.index(), readiness, evidenceStore, retention::review);
         scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);
         intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
         hasLeft = identity.role() == Role.LEAVER;
@@ -169,7 +166,12 @@ public final class StorageNode implements NodeMachine {
 
     @Override
     public NodeStatus status() {
-        return hasLeft ? new NodeStatus(NodeStatus.State.CATCHING_UP, pieceStore.followed().height(), "it has left, and only serves its pieces") : readiness.status();
+        return hasLeft
+                ? new NodeStatus(
+                        NodeStatus.State.CATCHING_UP,
+                        pieceStore.followed().height(),
+                        "it has left, and only serves its pieces")
+                : readiness.status();
     }
 
     /** It may lack the present epoch's pieces, since under load a newcomer might never catch up with those. */

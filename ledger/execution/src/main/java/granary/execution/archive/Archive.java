@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An executor's on-disk store of block records, results, checkpoints and downloaded snapshots, which also schedules and
@@ -49,7 +50,7 @@ public final class Archive {
     private static final long TASK_COST_BYTES = 16 << 10;
 
     private final Disk disk;
-    private final Epoch epoch;
+
     private final Host host;
     private final StoredBlocks blocks;
     private final IdIndex index;
@@ -59,6 +60,7 @@ public final class Archive {
     /** The key logs that have entries, by number, as of the last block that was appended. */
     private final SortedMap<Integer, KeyLogHead> keyLogHeads = new TreeMap<>();
 
+    private Epoch epoch;
     private ArchiveGaps gaps;
     private long checkpointHeight;
 
@@ -75,6 +77,10 @@ public final class Archive {
         members = new FairScheduler(host.clock(), MEMBERS_BYTES_PER_SECOND, MEMBER_BURST_BYTES, 1);
         gaps = ArchiveGaps.storedOn(disk);
         pinnedUndos = new PinnedUndos(disk);
+    }
+
+    public void enter(Epoch next) {
+        epoch = next;
     }
 
     public StoredBlocks blocks() {
@@ -131,8 +137,12 @@ public final class Archive {
         });
     }
 
-    public void append(ExecutedBlock block, Signed<Attestation> attestation, Runnable written) {
-        var writes = new Writes().put(ArchiveTable.ATTESTATION.key(block.height()), attestation.encode());
+    /** The attestation is null if this node has signed none for the block. */
+    public void append(ExecutedBlock block, @Nullable Signed<Attestation> attestation, Runnable written) {
+        var writes = new Writes();
+        if (attestation != null) {
+            writes.put(ArchiveTable.ATTESTATION.key(block.height()), attestation.encode());
+        }
         StoredBlocks.putRecord(writes, block.record(), block.completed());
         StoredBlocks.putResults(writes, block.results());
         for (KeyLogGrowth growth : block.keyLogs()) {

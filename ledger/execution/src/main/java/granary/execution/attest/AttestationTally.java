@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The attestations for one height, at most one from each executor. A signature is checked only once it matters. */
 final class AttestationTally {
+    /** A newcomer has a result of its own to compare, and signs nothing. */
     record Own(
             LedgerHead head,
-            Signed<Attestation> signed,
+            Attestation statement,
+            @Nullable Signed<Attestation> signed,
             @Nullable VoteCertificate finalization) {}
 
     final SortedMap<Integer, Signed<Attestation>> unchecked = new TreeMap<>();

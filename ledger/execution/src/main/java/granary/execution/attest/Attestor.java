@@ -6,14 +6,15 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
-import granary.protocol.verify.ExecutionVerifier;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Signs the state root at each height and compares it with the other executors' attestations, to form seals and detect
  * false roots. It never makes execution wait.
+ *
+ * <p>Only the present epoch's blocks are attested, and only by those who have a seat in it. The opening block is not, because
+ * the epoch before has finalized it. A later seal covers whatever was passed over.
  */
 public final class Attestor {
     /** For how many heights below its own an executor keeps attestations. */
@@ -41,18 +45,16 @@ public final class Attestor {
         void outvoted(Attestation theirs);
     }
 
-    private final NodeIdentity identity;
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final Listener listener;
-    private final ExecutionVerifier verifier;
-    private final List<NodeId> peers;
-    private final int quorum;
+
     private final NavigableMap<Long, AttestationTally> tallies = new TreeMap<>();
 
     /** The peers that sent a bad signature. Ignoring them until the next tick bounds the checks that they can cause. */
     private final BitSet muted = new BitSet();
 
+    private NodeIdentity identity;
     private long height;
     private long heightAtLastTick;
     private long sealedHeight;
@@ -62,25 +64,37 @@ public final class Attestor {
         this.host = host;
         this.evidenceStore = evidenceStore;
         this.listener = listener;
-        verifier = identity.verifier().execution();
-        peers = identity.epoch().execution().nodesExcept(identity.self());
-        quorum = identity.epoch().execution().quorum();
+    }
+
+    public void enter(NodeIdentity next) {
+        identity = next;
+        muted.clear();
+        reset();
     }
 
     /**
      * Signs the height that has just been reached. Call {@link #compareRoots} once whatever depends on a seal is ready for it.
      *
      * @param tipHeight the chain's tip. An attestation far below it is not broadcast, because the peers would drop it
+     * @return null if this node does not attest that block
      */
-    public Signed<Attestation> attest(LedgerHead head, @Nullable VoteCertificate finalization, long tipHeight) {
+    public @Nullable Signed<Attestation> attest(
+            LedgerHead head, @Nullable VoteCertificate finalization, long tipHeight) {
         height = head.height();
         tallies.headMap(height - HEIGHTS_BEHIND).clear();
-        Signed<Attestation> signed = identity.signed(head.attestation());
+        if (head.header().epoch() != identity.epoch().number() || head.header().isOpening()) {
+            return null;
+        }
+        Attestation statement = head.attestation();
+        Signed<Attestation> signed = identity.isSeated() ? identity.signed(statement) : null;
         AttestationTally tally = tallies.computeIfAbsent(height, _ -> new AttestationTally());
-        tally.own = new AttestationTally.Own(head, signed, finalization);
+        tally.own = new AttestationTally.Own(head, statement, signed, finalization);
+        if (signed == null) {
+            return null;
+        }
         tally.unchecked.put(signed.signer(), signed);
         if (tipHeight - height <= HEIGHTS_BEHIND) {
-            host.network().sendToAll(peers, new ExecutionMessage.Attested(signed));
+            host.network().sendToAll(Audience.of(identity, host.membership()), new ExecutionMessage.Attested(signed));
         }
         return signed;
     }
@@ -104,10 +118,11 @@ public final class Attestor {
         }
     }
 
-    public void resend(NodeId asker, long wantedHeight) {
+    public void resend(Peer asker, long wantedHeight) {
         AttestationTally tally = tallies.get(wantedHeight);
-        if (tally != null && tally.own != null && host.network().hasRoom(asker)) {
-            host.network().send(asker, new ExecutionMessage.Attested(tally.own.signed()));
+        Signed<Attestation> signed = tally == null || tally.own == null ? null : tally.own.signed();
+        if (signed != null && host.network().hasRoom(asker)) {
+            host.network().send(asker, new ExecutionMessage.Attested(signed));
         }
     }
 
@@ -116,7 +131,7 @@ public final class Attestor {
         muted.clear();
         AttestationTally tally = tallies.get(height);
         if (height == heightAtLastTick && tally != null && tally.own != null && tally.witnesses == null) {
-            List<NodeId> unheard = peers.stream()
+            List<NodeId> unheard = identity.others(Layer.EXECUTION).stream()
                     .filter(peer -> !tally.checked.containsKey(peer.index()))
                     .toList();
             host.network().sendToAll(unheard, new ExecutionMessage.AttestationRequest(height));
@@ -132,11 +147,12 @@ public final class Attestor {
 
     public void compareRoots(long atHeight) {
         AttestationTally tally = tallies.get(atHeight);
+        int quorum = identity.epoch().execution().quorum();
         if (tally == null || tally.own == null || tally.attesters() < quorum) {
             return;
         }
         AttestationTally.Own own = tally.own;
-        Attestation ours = own.signed().statement();
+        Attestation ours = own.statement();
         for (Signed<Attestation> attestation : List.copyOf(tally.unchecked.values())) {
             boolean agrees = attestation.statement().equals(ours);
             if ((!agrees || tally.checkedFor(ours) < quorum)
@@ -148,7 +164,10 @@ public final class Attestor {
             }
         }
         if (tally.witnesses == null) {
-            verifier.gather(ours, tally.checked.values()).ifPresent(witnesses -> agreed(tally, own, witnesses));
+            identity.verifier()
+                    .execution()
+                    .gather(ours, tally.checked.values())
+                    .ifPresent(witnesses -> agreed(tally, own, witnesses));
         }
         if (tally.witnesses != null) {
             accuseDissenters(tally, ours, tally.witnesses);
@@ -157,7 +176,7 @@ public final class Attestor {
 
     private boolean check(AttestationTally tally, Signed<Attestation> attestation) {
         tally.unchecked.remove(attestation.signer());
-        return switch (verifier.attestation(attestation)) {
+        return switch (identity.verifier().execution().attestation(attestation)) {
             case Verified<Signed<Attestation>> verified -> {
                 tally.checked.put(attestation.signer(), verified);
                 yield true;
@@ -175,8 +194,8 @@ public final class Attestor {
         VoteCertificate finalization = own.finalization();
         if (finalization != null && head.height() > sealedHeight) {
             sealedHeight = head.height();
-            listener.sealed(
-                    new SealedHead(new Seal(own.signed().statement(), witnesses, finalization, head.state()), head));
+            listener.sealed(new SealedHead(
+                    Seal.of(head.header(), own.statement(), witnesses, finalization, head.state()), head));
         }
     }
 

@@ -14,7 +14,7 @@ import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
@@ -62,6 +62,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     /** The ledger is null while a task has it, and for good once the replay is closed or has diverged. */
     private @Nullable Ledger ledger;
 
+    private Epoch epoch;
     private long height;
     private long allowedThrough;
     private boolean closed;
@@ -77,6 +78,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         this.host = host;
         this.archive = archive;
         this.index = index;
+        epoch = verifier.epoch();
         Host background = host.with(new InBackground(host.workers())).with(new OnlyBlames(host.monitor()));
         supply = new ExecutionQueue(verifier, background, evidenceStore, this);
         reader = chain.confirmedReader(background.workers(), supply, this::advance);
@@ -94,7 +96,12 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         advance();
     }
 
-    void receive(NodeId holder, StorageMessage.Pieces pieces) {
+    void enter(Verifier next) {
+        epoch = next.epoch();
+        supply.enter(next);
+    }
+
+    void receive(Peer holder, StorageMessage.Pieces pieces) {
         supply.receive(holder, pieces);
     }
 
@@ -134,6 +141,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         ReadyBlock block = supply.poll();
         if (block != null) {
             ledger = null;
+            idle.enter(epoch);
             long next = block.header().height();
             boolean inGap = archive.gaps().touches(next, next);
             archive.query(

@@ -2,6 +2,7 @@ package granary.execution.catchup;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
@@ -90,10 +91,11 @@ final class ChunkFetcher {
             long id, Job job, Source source, long sentMillis, long deadlineMillis, SortedMap<Integer, Bytes> parts) {}
 
     private final Host host;
-    private final List<Source> sources;
-    private final int faults;
+
     private final List<Job> jobs = new ArrayList<>();
     private final Map<Long, Request> requests = new LinkedHashMap<>();
+    private List<Source> sources;
+    private int faults;
     private long nextRequest;
     private long progressMillis;
     private int nextSource;
@@ -101,12 +103,18 @@ final class ChunkFetcher {
 
     ChunkFetcher(NodeIdentity identity, Host host) {
         this.host = host;
-        sources = identity.epoch().execution().nodesExcept(identity.self()).stream()
-                .map(Source::new)
-                .toList();
+        sources = identity.others(Layer.EXECUTION).stream().map(Source::new).toList();
         faults = identity.epoch().execution().faults();
         // Ids start at random, so that an answer to an earlier incarnation's request is not taken for a false answer.
         nextRequest = host.random().nextLong();
+    }
+
+    /** Whatever is still wanted is asked of the new epoch's executors, from the next tick on. */
+    void enter(NodeIdentity next) {
+        sources = next.others(Layer.EXECUTION).stream().map(Source::new).toList();
+        faults = next.epoch().execution().faults();
+        requests.clear();
+        jobs.forEach(job -> job.asked.clear());
     }
 
     /** Keeps asking until an answer passes the check, which runs as a task and throws {@link MalformedException}. */

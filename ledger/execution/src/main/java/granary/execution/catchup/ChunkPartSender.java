@@ -1,13 +1,13 @@
 package granary.execution.catchup;
 
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.port.Host;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Streams large state sync responses to other executors in parts, with flow control for each link. The largest answers
@@ -19,7 +19,7 @@ final class ChunkPartSender {
 
     private final Host host;
     private final Runnable retried;
-    private final Map<NodeId, Deque<Chunk>> unsent = new TreeMap<>();
+    private final Map<Peer, Deque<Chunk>> unsent = new LinkedHashMap<>();
     private boolean retrying;
     private boolean closed;
 
@@ -30,11 +30,11 @@ final class ChunkPartSender {
     }
 
     /** The caller prepares nothing more for a requester that is backed up, which bounds what waits here. */
-    boolean isBackedUp(NodeId requester) {
+    boolean isBackedUp(Peer requester) {
         return unsent.containsKey(requester);
     }
 
-    void send(NodeId requester, List<Chunk> parts) {
+    void send(Peer requester, List<Chunk> parts) {
         if (!closed) {
             unsent.computeIfAbsent(requester, _ -> new ArrayDeque<>()).addAll(parts);
             flush();

@@ -5,7 +5,7 @@ import granary.execution.chain.EchoedChain;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
 import granary.protocol.evidence.store.EvidenceStore;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -44,7 +44,6 @@ public final class HistoryRepair {
     /** The wait for one such executor is at most this long, because it may be dead or not be an indexer. */
     private static final long LONGEST_TURN_MILLIS = 20 * 60_000;
 
-    private final NodeIdentity identity;
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final EchoedChain chain;
@@ -53,6 +52,7 @@ public final class HistoryRepair {
     private final long stallMillis;
     private final LongFunction<Ledger> genesisLedger;
     private @Nullable BackgroundReplay replay;
+    private NodeIdentity identity;
     private long waitedMillis;
     private long tickMillis;
 
@@ -77,7 +77,14 @@ public final class HistoryRepair {
         tickMillis = host.clock().steadyMillis();
     }
 
-    public void receive(NodeId holder, StorageMessage.Pieces pieces) {
+    public void enter(NodeIdentity next) {
+        identity = next;
+        if (replay != null) {
+            replay.enter(next.verifier());
+        }
+    }
+
+    public void receive(Peer holder, StorageMessage.Pieces pieces) {
         if (replay != null) {
             replay.receive(holder, pieces);
         }

@@ -6,7 +6,7 @@ import granary.execution.ledger.register.BlockUndo;
 import granary.execution.ledger.register.LeafPatches;
 import granary.execution.ledger.register.UndoFilter;
 import granary.protocol.codec.Bytes;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.port.Host;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -83,10 +83,10 @@ final class PinnedHeights {
     private final Host host;
     private final PinnedUndos stored;
     private final UndoLog log = new UndoLog();
-    private final Map<NodeId, Pin> pins = new LinkedHashMap<>();
+    private final Map<Peer, Pin> pins = new LinkedHashMap<>();
 
     /** The places in line of the peers that have lost a pin and not yet made another. */
-    private final Map<NodeId, Long> keptPlaces = new LinkedHashMap<>();
+    private final Map<Peer, Long> keptPlaces = new LinkedHashMap<>();
 
     private long headHeight;
     private boolean saving;
@@ -101,7 +101,7 @@ final class PinnedHeights {
         headHeight++;
         log.add(undo);
         long nowMillis = host.clock().steadyMillis();
-        for (NodeId peer : List.copyOf(pins.keySet())) {
+        for (Peer peer : List.copyOf(pins.keySet())) {
             Pin pin = Objects.requireNonNull(pins.get(peer));
             pin.unsavedBlocks++;
             pin.unsavedBytes += undo.bytes();
@@ -119,7 +119,7 @@ final class PinnedHeights {
 
     /** Pins the height in place of the peer's last one, and returns null if it is out of reach. */
     @Nullable
-    WayBack wayBack(NodeId peer, long height, int page) {
+    WayBack wayBack(Peer peer, long height, int page) {
         Pin pin = pins.get(peer);
         if (pin == null || pin.height != height) {
             if (!log.reachesBack(headHeight - height)) {
@@ -137,7 +137,7 @@ final class PinnedHeights {
         List.copyOf(pins.keySet()).forEach(this::release);
     }
 
-    private Pin pin(NodeId peer, long height) {
+    private Pin pin(Peer peer, long height) {
         var pin = new Pin(stored.newPin(), height, host.clock().steadyMillis());
         pin.unsavedBlocks = (int) (headHeight - height);
         pin.unsavedBytes = bytesOf(log.last(pin.unsavedBlocks));
@@ -161,7 +161,7 @@ final class PinnedHeights {
         });
     }
 
-    private void release(NodeId peer) {
+    private void release(Peer peer) {
         Pin pin = pins.remove(peer);
         if (pin != null && pin.filter != null) {
             stored.delete(pin.id);
@@ -183,7 +183,7 @@ final class PinnedHeights {
                 && host.clock().steadyMillis() - pin.madeMillis >= SETTLE_MILLIS;
     }
 
-    private void saveRun(NodeId peer, Pin pin) {
+    private void saveRun(Peer peer, Pin pin) {
         saving = true;
         List<BlockUndo> run = firstRunOf(log.last(pin.unsavedBlocks).reversed());
         if (pin.filter == null) {

@@ -25,11 +25,11 @@ import java.util.stream.IntStream;
  * for it, and then the results and the uses of payment keys of the id window.
  */
 final class SnapshotDownload {
-    /** A head whose seal has been checked. */
+    /** A head whose seal has been checked. It is of the present epoch, since retired keys could seal any state. */
     record Offer(Verified<Seal> seal, SealedHead sealed) {
         static Offer check(Verifier verifier, byte[] answer) {
             SealedHead sealed = LayoutReader.decode(answer, SealedHead::read);
-            return new Offer(verifier.execution().seal(sealed.seal()).orThrow(), sealed);
+            return new Offer(verifier.execution().presentSeal(sealed.seal()).orThrow(), sealed);
         }
     }
 

@@ -37,6 +37,9 @@ public final class StateSyncClient {
 
         long tipHeight();
 
+        /** Whether a quorum of orderers has shown that this node's epoch is the present one. */
+        boolean isInPresentEpoch();
+
         /** Whether the executor answers clients, which it does from somewhat behind too. */
         boolean isAtTip();
 
@@ -81,15 +84,15 @@ public final class StateSyncClient {
 
     private record FillingIndex() implements Phase {}
 
-    private final NodeIdentity identity;
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
     private final HistoryRepair repair;
     private final Limits limits;
     private final Listener listener;
-    private final Committee executors;
+
     private final ChunkFetcher fetcher;
+    private NodeIdentity identity;
     private Phase phase = new Idle();
 
     /**
@@ -130,9 +133,18 @@ public final class StateSyncClient {
         this.repair = repair;
         this.limits = limits;
         this.listener = listener;
-        executors = identity.epoch().execution();
+
         fetcher = new ChunkFetcher(identity, host);
         resetAllowances();
+    }
+
+    /** A download that has begun goes on, but offers of the ended epoch no longer count. */
+    public void enter(NodeIdentity next) {
+        identity = next;
+        fetcher.enter(next);
+        if (phase instanceof Surveying) {
+            stop();
+        }
     }
 
     public void receive(NodeId sender, Chunk chunk) {
@@ -217,7 +229,7 @@ public final class StateSyncClient {
     }
 
     private void chooseWork() {
-        if (isFarBehind()) {
+        if (isFarBehind() && listener.isInPresentEpoch()) {
             var survey = new Surveying(host.clock().steadyMillis(), new ArrayList<>());
             enter(survey);
             fetcher.survey(
@@ -240,6 +252,7 @@ public final class StateSyncClient {
      * can, and takes the highest.
      */
     private void considerOffers(Surveying survey) {
+        Committee executors = identity.epoch().execution();
         if (survey.offers.size() > executors.faults()
                 || host.clock().steadyMillis() - survey.startedMillis > offerWaitMillis) {
             if (survey.offers.size() <= executors.faults()) {

@@ -9,11 +9,9 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.ledger.register.PageCopy;
-import granary.execution.limit.MemoryQuota;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
-import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ChunkQuery;
@@ -26,7 +24,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -48,14 +48,14 @@ public final class StateSyncServer {
     /** The largest answer. */
     private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
 
-    private record Queued(NodeId requester, ChunkRequest request) {}
+    private record Queued(Peer requester, ChunkRequest request) {}
 
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
     private final Ledger ledger;
     private final PinnedHeights pins;
-    private final MemoryQuota queued;
+    private final Map<Peer, Integer> queued = new HashMap<>();
     private final FairScheduler scheduler;
 
     /** Requests whose turn came while earlier answers to their requester were still unsent. */
@@ -65,7 +65,7 @@ public final class StateSyncServer {
     private @Nullable SealedHead sealed;
     private boolean closed;
 
-    public StateSyncServer(Epoch epoch, Host host, Archive archive, EntryIndex index, Ledger ledger) {
+    public StateSyncServer(Host host, Archive archive, EntryIndex index, Ledger ledger) {
         this.host = host;
         this.archive = archive;
         this.index = index;
@@ -73,12 +73,11 @@ public final class StateSyncServer {
         pins = new PinnedHeights(host, archive.pinnedUndos(), ledger.head().height());
         sender = new ChunkPartSender(host, this::resubmitBackedUp);
         scheduler = new FairScheduler(host.clock(), BYTES_PER_SECOND, BURST_BYTES, MAX_TASKS);
-        queued = new MemoryQuota(epoch.execution().size(), QUEUED_PER_PEER, QUEUED_PER_PEER, 0);
     }
 
-    public void receive(NodeId requester, ChunkRequest request) {
-        if (queued.admits(requester.index(), 1)) {
-            queued.charge(requester.index(), 1);
+    public void receive(Peer requester, ChunkRequest request) {
+        if (queued.getOrDefault(requester, 0) < QUEUED_PER_PEER) {
+            queued.merge(requester, 1, Integer::sum);
             submit(new Queued(requester, request));
         }
     }
@@ -89,6 +88,11 @@ public final class StateSyncServer {
 
     public void sealed(SealedHead latest) {
         sealed = latest;
+    }
+
+    /** Nobody takes a snapshot under a seal of an ended epoch. */
+    public void forgetSeal() {
+        sealed = null;
     }
 
     public void close() {
@@ -109,14 +113,14 @@ public final class StateSyncServer {
                 backedUp.add(next);
                 finished.accept(0);
             } else {
-                queued.charge(next.requester.index(), -1);
+                queued.merge(next.requester, -1, Integer::sum);
                 start(next.requester, next.request, finished);
             }
         });
     }
 
     /** An answer costs what was read for it or what is sent, whichever is more. */
-    private void start(NodeId requester, ChunkRequest request, LongConsumer finished) {
+    private void start(Peer requester, ChunkRequest request, LongConsumer finished) {
         Function<ArchiveReader, byte[]> task = taskFor(requester, request.wanted());
         if (task == null) {
             sender.send(requester, List.of(Chunk.refusal(request.request())));
@@ -132,7 +136,7 @@ public final class StateSyncServer {
     }
 
     /** Returns a task that makes the answer, or null if this node does not hold what is wanted. */
-    private @Nullable Function<ArchiveReader, byte[]> taskFor(NodeId requester, ChunkQuery wanted) {
+    private @Nullable Function<ArchiveReader, byte[]> taskFor(Peer requester, ChunkQuery wanted) {
         SealedHead latest = sealed;
         return switch (wanted) {
             case ChunkQuery.Head() -> latest == null ? null : _ -> latest.encode();
@@ -154,7 +158,7 @@ public final class StateSyncServer {
         };
     }
 
-    private @Nullable Function<ArchiveReader, byte[]> windBack(NodeId requester, ChunkQuery.Page page) {
+    private @Nullable Function<ArchiveReader, byte[]> windBack(Peer requester, ChunkQuery.Page page) {
         PinnedHeights.WayBack wayBack = pins.wayBack(requester, page.height(), page.index());
         if (wayBack == null) {
             return null;

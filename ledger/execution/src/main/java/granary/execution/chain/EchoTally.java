@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the peers have echoed and attested since this node started. It needs no signatures: each message came over its
+ * What the peers have echoed and attested in this epoch, since this node started. It needs no signatures: each message came over its
  * sender's own link, and nothing here is shown to anybody else.
  */
 final class EchoTally {
@@ -49,7 +49,25 @@ final class EchoTally {
     private final Map<NodeId, Claims> byPeer = new LinkedHashMap<>();
 
     EchoTally(List<NodeId> peers) {
+        changeTo(peers);
+    }
+
+    boolean hears(NodeId peer) {
+        return byPeer.containsKey(peer);
+    }
+
+    /** Starts afresh with the executors of another epoch. */
+    void changeTo(List<NodeId> peers) {
+        byPeer.clear();
         peers.forEach(peer -> byPeer.put(peer, new Claims()));
+    }
+
+    List<NodeId> peers() {
+        return List.copyOf(byPeer.keySet());
+    }
+
+    void matchAll(LongFunction<@Nullable Hash> logged) {
+        byPeer.keySet().forEach(peer -> match(peer, logged));
     }
 
     /** Returns how many peers have lately echoed this very block, or zero if the log has matched it for this peer. */

@@ -9,13 +9,14 @@ import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.ExecutionMessage.Echoed;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Workers;
 import granary.protocol.state.Attestation;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class EchoedChain {
     private static final long NEVER = EchoTally.NEVER;
 
+    /** A log that has stood below the opening block for this many ticks restarts from it, since only leavers may have the rest. */
+    private static final int MAX_TICKS_BELOW_OPENING = 8;
+
     public interface Listener {
         /** The log holds further blocks, or further ones are confirmed. */
         void logGrew();
@@ -45,8 +49,10 @@ public final class EchoedChain {
     }
 
     private final Host host;
-    private final Committee executors;
-    private final List<NodeId> peers;
+
+    /** The scope of all but the server, which ends when the node leaves. */
+    private final HostScope following;
+
     private final long delayMillis;
     private final int farBlocks;
     private final Listener listener;
@@ -54,11 +60,17 @@ public final class EchoedChain {
     private final ChainFollower follower;
     private final EchoTally tally;
     private final TimeCheck timeCheck;
-    private final PeerRelay relay;
+
     private final LogBackfill backfill;
     private final ForkDetector forks;
     private final LogServer server;
     private final LogStatus status;
+    private Committee executors;
+    private BlockHeader opening;
+    private PeerRelay relay;
+    private EchoSender echoes;
+    private int ticksWithoutBlock;
+    private boolean hasLeft;
 
     /** The highest block that is known to be confirmed, until the log has been compared with it. */
     private @Nullable BlockHeader confirmedElsewhere;
@@ -69,8 +81,6 @@ public final class EchoedChain {
     /** The log's top when it first held every block that can have been final before this start. */
     private long startHeight = NEVER;
 
-    private @Nullable BlockHeader echoed;
-
     /**
      * Opens the log on that disk.
      *
@@ -79,18 +89,20 @@ public final class EchoedChain {
      */
     public EchoedChain(
             NodeIdentity identity,
-            Host host,
+            Host lasting,
             Disk disk,
             EvidenceStore evidenceStore,
             Supplier<BlockHeader> checkpoint,
             int farBlocks,
             Listener listener) {
-        this.host = host;
+        following = new HostScope(lasting);
+        host = following.host();
         this.farBlocks = farBlocks;
         this.listener = listener;
         Epoch epoch = identity.epoch();
         executors = epoch.execution();
-        peers = executors.nodesExcept(identity.self());
+        opening = identity.verifier().opening();
+        List<NodeId> peers = identity.others(Layer.EXECUTION);
         delayMillis = epoch.timing().delayMillis();
         log = new BlockLog(epoch, host, disk, checkpoint, this::onSynced);
         follower = new ChainFollower(identity.verifier(), host, ChainFollower.Pace.LIVE, log.top(), this::onFinalized);
@@ -100,13 +112,45 @@ public final class EchoedChain {
         relay = new PeerRelay(peers, executors.faults(), tally, follower);
         backfill = new LogBackfill(identity, host, disk, log);
         forks = new ForkDetector(identity.verifier(), host, evidenceStore, log);
-        server = new LogServer(host, disk, log);
+        echoes = new EchoSender(identity, host, log);
+        server = new LogServer(lasting, disk, log);
         status = new LogStatus(host, executors.liveQuorum(), log, tally, timeCheck, forks);
     }
 
     public void start() {
+        noteConfirmed(opening);
         follower.start();
         log.sync();
+    }
+
+    /** The handover confirms the opening block, whether the log has it yet or not. */
+    public void enter(NodeIdentity next) {
+        executors = next.epoch().execution();
+        opening = next.verifier().opening();
+        ticksWithoutBlock = 0;
+        tally.changeTo(next.others(Layer.EXECUTION));
+        relay = new PeerRelay(tally.peers(), executors.faults(), tally, follower);
+        echoes = new EchoSender(next, host, log);
+        status.require(executors.liveQuorum());
+        backfill.enter(next);
+        forks.enter(next.verifier());
+        follower.enter(next.verifier());
+        onSealed(opening);
+        echoes.onSynced();
+    }
+
+    /** From now on the log is only served. */
+    public void leave() {
+        following.close();
+        hasLeft = true;
+    }
+
+    /** Whether every block is synced, from the first through the opening block at least. */
+    public boolean isComplete() {
+        return log.gap().isClosed()
+                && log.synced()
+                        .filter(state -> state.gap().isClosed() && state.tip().epoch() >= opening.epoch())
+                        .isPresent();
     }
 
     /** Knows what the orderers call the tip, which need not be confirmed. */
@@ -141,14 +185,14 @@ public final class EchoedChain {
         return Optional.ofNullable(log.digest(height));
     }
 
-    /** Takes note of a block that the ledger has finished, or has taken from a snapshot. */
+    /** Takes note of a block that the ledger has finished or has taken from a snapshot, or that a handover holds. */
     public void onSealed(BlockHeader block) {
         noteConfirmed(block);
         step();
     }
 
     public void onEchoed(NodeId peer, BlockHeader block) {
-        if (block.height() < 0 || !peers.contains(peer)) {
+        if (block.height() < 0 || block.epoch() < opening.epoch() || !tally.hears(peer)) {
             return;
         }
         int alike = tally.addEcho(peer, block);
@@ -168,7 +212,7 @@ public final class EchoedChain {
         long height = attestation.height();
         expect(height);
         if (height > log.confirmedHeight()
-                && peers.contains(peer)
+                && tally.hears(peer)
                 && tally.addAttestation(peer, attestation.block()) >= executors.quorum()) {
             if (attestation.block().equals(log.recentDigest(height))) {
                 log.confirm(height);
@@ -183,7 +227,9 @@ public final class EchoedChain {
         if (server.answers(sender, message)) {
             return;
         }
-        if (!(sender instanceof NodeId node) || node.layer() == Layer.STORAGE) {
+        if (sender instanceof Guest && message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
+            backfill.receive(sender, segment);
+        } else if (!(sender instanceof NodeId node) || node.layer() == Layer.STORAGE) {
             host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
         } else if (message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
             backfill.receive(node, segment);
@@ -193,18 +239,23 @@ public final class EchoedChain {
         }
     }
 
-    public void connected(NodeId node) {
-        if (echoed != null && node.layer() == Layer.EXECUTION) {
-            host.network().send(node, new Echoed(echoed));
+    public void connected(Peer peer) {
+        if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
+            follower.connected(node);
+        } else if (peer instanceof NodeId node ? tally.hears(node) : Guest.isNewcomer(peer, Layer.EXECUTION)) {
+            echoes.repeatTo(peer);
         }
     }
 
     public void tick() {
-        if (echoed != null) {
-            host.network().sendToAll(peers, new Echoed(echoed));
+        if (hasLeft) {
+            server.serveParked();
+            return;
         }
+        echoes.repeat();
+        outgrown |= log.top().epoch() < opening.epoch() && ++ticksWithoutBlock > MAX_TICKS_BELOW_OPENING;
         forks.tick();
-        for (NodeId peer : peers) {
+        for (NodeId peer : tally.peers()) {
             tally.conflictOfLatest(peer, log::digest).ifPresent(height -> forks.onConflictingEcho(peer, height));
         }
         if (timeCheck.isDue(follower.tip())) {
@@ -230,7 +281,8 @@ public final class EchoedChain {
             timeCheck.add(log.top());
         }
         outgrown = false;
-        peers.forEach(peer -> tally.match(peer, log::recentDigest));
+        ticksWithoutBlock = 0;
+        tally.matchAll(log::recentDigest);
         step();
         if (log.isBackedUp()) {
             follower.hold();
@@ -248,11 +300,7 @@ public final class EchoedChain {
     }
 
     private void onSynced() {
-        BlockHeader tip = log.synced().map(LogState::tip).orElse(null);
-        if (tip != null && !tip.equals(echoed)) {
-            echoed = tip;
-            host.network().sendToAll(peers, new Echoed(tip));
-        }
+        echoes.onSynced();
         if (!log.isBackedUp()) {
             follower.resume();
         }
@@ -265,9 +313,7 @@ public final class EchoedChain {
     /** Applies every rule whose conditions may have changed. */
     private void step() {
         joinConfirmedBlock();
-        // After a restart, the last echo is of a block that may have left the log.
-        long ownHeight =
-                echoed != null && echoed.digest().equals(log.recentDigest(echoed.height())) ? echoed.height() : NEVER;
+        long ownHeight = echoes.height();
         long echoedHeight = tally.heightEchoedBy(executors.liveQuorum(), ownHeight);
         log.confirm(echoedHeight);
         timeCheck
@@ -297,6 +343,7 @@ public final class EchoedChain {
         }
         Hash own = log.digest(block.height());
         if (own == null
+                && !follower.isAstray()
                 && !isFarAhead(block)
                 && !(outgrown && block.height() > log.top().height())) {
             return;
@@ -333,7 +380,7 @@ public final class EchoedChain {
         outgrown = false;
         timeCheck.clear();
         tally.forgetMatches();
-        peers.forEach(peer -> tally.match(peer, log::recentDigest));
+        tally.matchAll(log::recentDigest);
         follower.jumpTo(log.top());
         listener.logRestarted();
     }

@@ -14,6 +14,7 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -35,7 +36,6 @@ final class ForkDetector {
     /** Every peer may have an answer in a task, so larger blocks than honest orderers vote for are ignored. */
     private static final int MAX_BLOCK_BYTES = 128 << 10;
 
-    private final Verifier verifier;
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final BlockLog log;
@@ -48,6 +48,7 @@ final class ForkDetector {
     /** The tip from before the log's last restart, until the log has its own block of that height. */
     private @Nullable ChainSegment left;
 
+    private Verifier verifier;
     private long forkHeight;
     private boolean hasEvidence;
 
@@ -56,6 +57,10 @@ final class ForkDetector {
         this.host = host;
         this.evidenceStore = evidenceStore;
         this.log = log;
+    }
+
+    void enter(Verifier next) {
+        verifier = next;
     }
 
     /** The greatest height at which two final blocks have been seen since this start, or zero. */
@@ -73,7 +78,8 @@ final class ForkDetector {
 
     void receive(NodeId peer, ChainSegment segment) {
         if (isSmall(segment) && asked.remove(peer, segment.last().height()) && !segment.isDetached()) {
-            host.workers().run(() -> verifier.ordering().segment(segment), verdict -> {
+            OrderingVerifier ordering = verifier.ordering();
+            host.workers().run(() -> ordering.segment(segment), verdict -> {
                 switch (verdict) {
                     case Verified<ChainSegment> verified -> compare(verified.value());
                     case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(peer, fault);

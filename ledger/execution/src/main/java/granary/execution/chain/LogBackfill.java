@@ -7,13 +7,17 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -21,11 +25,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Fills the log's gap from the top down, where each block's hash proves the next. It first looks on its own disk, and
- * then asks executors and orderers alternately, since either layer may have lost the chain. Each source has a turn of fixed
- * length, so one that is silent or slow wastes only its share of the time.
+ * then asks executors and orderers alternately, and their leavers, since any of them may lack the chain. Each
+ * source has a turn of fixed length, so one that is silent or slow wastes only its share of the time.
  */
 final class LogBackfill {
     /** How long one source is asked for older blocks. */
@@ -37,17 +42,17 @@ final class LogBackfill {
     /** The longest wait for a source's answer. */
     private static final long MOST_WAIT_MILLIS = 8000;
 
-    private final Verifier verifier;
     private final Host host;
     private final Disk disk;
     private final BlockLog log;
-    private final List<List<NodeId>> layers;
 
     /** When each source was asked for the gap's present top. Each may answer once. */
-    private final Map<NodeId, Long> askedMillis = new HashMap<>();
+    private final Map<Peer, Long> askedMillis = new HashMap<>();
 
     private LogGap wanted = LogGap.NONE;
-    private NodeId source;
+    private Verifier verifier;
+    private List<List<Peer>> layers;
+    private Peer source;
     private int turn;
     private long turnEndsMillis;
     private long waitMillis = LEAST_WAIT_MILLIS;
@@ -59,11 +64,29 @@ final class LogBackfill {
         this.host = host;
         this.disk = disk;
         this.log = log;
-        Epoch epoch = identity.epoch();
-        layers = List.of(
-                epoch.execution().nodesExcept(identity.self()), epoch.ordering().nodes());
+        layers = sourcesOf(identity);
         turn = host.random().nextInt(Committee.MAX_SIZE);
-        source = epoch.ordering().node(0);
+        source = NodeId.ordering(0);
+    }
+
+    void enter(NodeIdentity next) {
+        verifier = next.verifier();
+        layers = sourcesOf(next);
+        source = NodeId.ordering(0);
+    }
+
+    private static List<List<Peer>> sourcesOf(NodeIdentity identity) {
+        Epoch epoch = identity.epoch();
+        List<NodeId> left = epoch.terms()
+                .leaversSince(epoch.at(Math.max(0, epoch.number() - 1)).terms());
+        return Stream.of(Layer.EXECUTION, Layer.ORDERING)
+                .map(layer -> Stream.<Peer>concat(
+                                identity.others(layer).stream(),
+                                left.stream()
+                                        .filter(seat -> seat.layer() == layer)
+                                        .map(Guest::leaver))
+                        .toList())
+                .toList();
     }
 
     /** Begins on the gap's next stretch, once the last one is on disk. */
@@ -85,7 +108,7 @@ final class LogBackfill {
         }
     }
 
-    void receive(NodeId sender, ChainSegment segment) {
+    void receive(Peer sender, ChainSegment segment) {
         LogGap gap = log.gap();
         if (checking || !gap.equals(wanted) || !segment.last().digest().equals(gap.digest())) {
             return;
@@ -96,7 +119,8 @@ final class LogBackfill {
         }
         long tookMillis = host.clock().steadyMillis() - sinceMillis;
         checking = true;
-        host.workers().runInBackground(() -> verifier.ordering().segmentEndingOn(gap.digest(), segment), verdict -> {
+        OrderingVerifier ordering = verifier.ordering();
+        host.workers().runInBackground(() -> ordering.segmentEndingOn(gap.digest(), segment), verdict -> {
             checking = false;
             switch (verdict) {
                 case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(sender, fault);
@@ -152,11 +176,11 @@ final class LogBackfill {
     }
 
     /** Passes over nodes whose link is down. */
-    private NodeId nextSource() {
+    private Peer nextSource() {
         for (int tries = 0; tries < 2 * Committee.MAX_SIZE; tries++) {
             turn = (turn + 1) & Integer.MAX_VALUE;
-            List<NodeId> layer = layers.get(turn % 2);
-            NodeId next = layer.get(turn / 2 % layer.size());
+            List<Peer> layer = layers.get(turn % 2);
+            Peer next = layer.get(turn / 2 % layer.size());
             if (host.network().isConnected(next)) {
                 return next;
             }

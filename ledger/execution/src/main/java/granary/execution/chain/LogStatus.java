@@ -14,11 +14,12 @@ public final class LogStatus {
     private static final long STALL_MILLIS = 3000;
 
     private final Host host;
-    private final int needed;
+
     private final BlockLog log;
     private final EchoTally tally;
     private final TimeCheck timeCheck;
     private final ForkDetector forks;
+    private int needed;
     private long confirmedHeight;
     private long confirmedMillis;
 
@@ -53,6 +54,10 @@ public final class LogStatus {
                 .collect(Collectors.joining("; "));
         return new NodeStatus(
                 faulty && ledger.state() == State.READY ? State.REFILLING : ledger.state(), height, detail);
+    }
+
+    void require(int echoes) {
+        needed = echoes;
     }
 
     void update() {

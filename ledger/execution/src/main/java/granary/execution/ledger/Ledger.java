@@ -58,6 +58,11 @@ public final class Ledger {
         return new Ledger(epoch, head, register, window, new KeyWindow(epoch, new KeyedHash(layoutSeed)));
     }
 
+    /** Makes a later epoch known. Each block runs under the keys and limits of its own epoch, which must be known by then. */
+    public void enter(Epoch next) {
+        state.enter(next);
+    }
+
     /** Runs the next block whole, and forgets the ids that have closed. */
     public ExecutedBlock apply(BlockHeader header, List<Transaction> transactions) {
         return applyPacked(header, List.of(PackedTransactions.of(transactions)));

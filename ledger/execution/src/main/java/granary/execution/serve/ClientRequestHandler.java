@@ -25,13 +25,30 @@ public final class ClientRequestHandler {
 
     public ClientRequestHandler(
             NodeIdentity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
+        this(
+                identity,
+                host,
+                archive,
+                new ReadView(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks));
+    }
+
+    private ClientRequestHandler(NodeIdentity identity, Host host, Archive archive, ReadView readView) {
         clock = host.clock();
-        readView = new ReadView(restored.ledger(), restored.checkpoint().finalization() != null, recentBlocks);
+        this.readView = readView;
         watches = new WatchServer(identity, host, archive, readView);
         blockRecords = new BlockRecordServer(host, readView);
         refusals = new RefusalServer(identity.epoch(), host, archive, readView);
         reads = new ReadServer(identity.epoch(), host, readView);
         keyLogs = new KeyLogServer(host, archive, readView, reads);
+    }
+
+    /**
+     * Returns the handler that takes this one's place in a later epoch. It has no requests, since clients repeat theirs, and
+     * it answers nothing until that epoch has a seal.
+     */
+    public ClientRequestHandler successor(NodeIdentity identity, Host host, Archive archive) {
+        readView.setSealed(null);
+        return new ClientRequestHandler(identity, host, archive, readView);
     }
 
     public void setOpen(boolean open) {

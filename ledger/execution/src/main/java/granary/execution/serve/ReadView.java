@@ -78,7 +78,7 @@ final class ReadView {
         this.open = open;
     }
 
-    void setSealed(SealedHead sealed) {
+    void setSealed(@Nullable SealedHead sealed) {
         this.sealed = sealed;
     }
 

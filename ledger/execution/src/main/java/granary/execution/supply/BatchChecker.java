@@ -63,7 +63,6 @@ final class BatchChecker {
     record Misforwarded(BatchDelivery delivery, SortedMap<NodeId, Fault> liars, SortedMap<NodeId, Piece> pieces)
             implements Checked {}
 
-    private final Verifier verifier;
     private final Workers workers;
     private final Consumer<List<Checked>> done;
     private final Deque<Ordered> ordered = new ArrayDeque<>();
@@ -71,10 +70,17 @@ final class BatchChecker {
     private int tasks;
     private int unorderedTasks;
 
+    /** Tasks read this. A later epoch's verifier judges an earlier batch alike. */
+    private volatile Verifier verifier;
+
     BatchChecker(Verifier verifier, Workers workers, Consumer<List<Checked>> done) {
         this.verifier = verifier;
         this.workers = workers;
         this.done = done;
+    }
+
+    void enter(Verifier next) {
+        verifier = next;
     }
 
     void add(Ordered batch) {

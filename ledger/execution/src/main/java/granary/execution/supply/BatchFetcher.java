@@ -10,12 +10,15 @@ import granary.execution.supply.BatchChecker.Voided;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.Suspension;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
@@ -25,7 +28,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -41,6 +43,7 @@ final class BatchFetcher {
     private final ForwardedPieces forwarded;
     private final PrefetchBudget prefetch;
     private final BatchChecker checker;
+    private Epoch epoch;
 
     /** The ordered batches that have no verdict yet. */
     private final Map<Hash, BatchDelivery> awaited = new LinkedHashMap<>();
@@ -49,10 +52,23 @@ final class BatchFetcher {
         this.host = host;
         this.evidenceStore = evidenceStore;
         this.listener = listener;
+        epoch = verifier.epoch();
         fetcher = new PieceFetcher(verifier, host);
         forwarded = new ForwardedPieces(verifier.batches().code());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
+    }
+
+    void enter(Verifier next) {
+        epoch = next.epoch();
+        fetcher.enter(next);
+        prefetch.enter(epoch);
+        checker.enter(next);
+    }
+
+    /** Every block before this opening block has had its batches. */
+    void onOpening(BlockHeader opening) {
+        prefetch.giveUpBefore(opening.epoch(), checker::withdraw);
     }
 
     /** The caller has checked the certificate that these batches come from. */
@@ -74,7 +90,7 @@ final class BatchFetcher {
         checker.forgetOrdered();
     }
 
-    void receive(NodeId holder, Pieces answer) {
+    void receive(Peer holder, Pieces answer) {
         fetcher.receive(holder, answer);
         checker.dispatch();
     }
@@ -143,12 +159,16 @@ final class BatchFetcher {
     }
 
     private void onVoid(Voided voided) {
-        Principal accused = Objects.requireNonNull(voided.evidence().value().accused());
+
         host.monitor().count("void_batches", 1);
-        host.monitor().blame(accused.asPeer(), voided.fault());
+
         evidenceStore.keep(voided.evidence());
         if (voided.evidence().value() instanceof Evidence.VoidBatch evidence) {
-            listener.foundVoidBatch(evidence);
+            BatchHeader header = evidence.signedHeader().header();
+            if (Suspension.isOfPresentKey(header, epoch)) {
+                host.monitor().blame(header.disperser().asPeer(), voided.fault());
+                listener.foundVoidBatch(evidence);
+            }
         }
         complete(voided.delivery(), PackedTransactions.NONE);
     }

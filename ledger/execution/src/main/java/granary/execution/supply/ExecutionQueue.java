@@ -11,10 +11,12 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
+import granary.protocol.verify.StorageVerifier;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
@@ -65,12 +67,12 @@ public final class ExecutionQueue {
         }
     }
 
-    private final Verifier verifier;
     private final Host host;
     private final Listener listener;
     private final BatchFetcher batches;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Deque<Started> started = new ArrayDeque<>();
+    private Verifier verifier;
     private int startedWeight;
     private int startedBatches;
 
@@ -79,6 +81,12 @@ public final class ExecutionQueue {
         this.host = host;
         this.listener = listener;
         batches = new BatchFetcher(verifier, host, evidenceStore, listener);
+    }
+
+    /** The blocks that are queued stay. Each is judged by the committees of its own epoch. */
+    public void enter(Verifier next) {
+        verifier = next;
+        batches.enter(next);
     }
 
     /** The finalization is that of this very block, if there is one. */
@@ -95,7 +103,7 @@ public final class ExecutionQueue {
         batches.receive(holder, forwarded, waiting.isEmpty());
     }
 
-    public void receive(NodeId holder, StorageMessage.Pieces pieces) {
+    public void receive(Peer holder, StorageMessage.Pieces pieces) {
         batches.receive(holder, pieces);
     }
 
@@ -105,12 +113,19 @@ public final class ExecutionQueue {
         return next == null ? null : next.source.block.header();
     }
 
-    /** Takes the next block, or returns null until all its batches have a verdict. */
+    /** Takes the next block, or returns null until all its batches have a verdict. An opening block waits for its handover. */
     public @Nullable ReadyBlock poll() {
         Started next = started.peek();
         List<BatchDelivery> deliveries = next == null ? null : next.deliveries;
         if (deliveries == null || deliveries.stream().anyMatch(delivery -> delivery.transactions == null)) {
             return null;
+        }
+        BlockHeader header = started.element().source.block.header();
+        if (!verifier.epoch().knows(header.epoch())) {
+            return null;
+        }
+        if (header.isOpening()) {
+            batches.onOpening(header);
         }
         Waiting source = started.remove().source;
         startedWeight -= source.block.weight();
@@ -119,8 +134,7 @@ public final class ExecutionQueue {
         List<PackedTransactions> transactions = deliveries.stream()
                 .map(delivery -> requireNonNull(delivery.transactions))
                 .toList();
-        return new ReadyBlock(
-                source.block.header(), source.finalization, transactions, source.block.weight(), source.arrivedMillis);
+        return new ReadyBlock(header, source.finalization, transactions, source.block.weight(), source.arrivedMillis);
     }
 
     /** Whether the caller should stop adding blocks for now. */
@@ -155,7 +169,8 @@ public final class ExecutionQueue {
             next.deliveries = List.of();
             return;
         }
-        host.workers().run(() -> verifier.storage().certificate(block.certificate()), verdict -> {
+        StorageVerifier ofBlock = verifier.at(block.header().epoch()).storage();
+        host.workers().run(() -> ofBlock.certificate(block.certificate()), verdict -> {
             if (started.contains(next)) {
                 next.deliveries = batches.deliver(certifiedIn(block, verdict));
                 listener.batchChecked();

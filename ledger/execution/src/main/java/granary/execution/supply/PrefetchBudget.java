@@ -9,6 +9,7 @@ import granary.protocol.port.Clock;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,6 @@ final class PrefetchBudget {
 
     private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis) {}
 
-    private final Epoch epoch;
     private final Clock clock;
     private final long lifetimeMillis;
     private final LinkedHashMap<Hash, Admitted> admitted = new LinkedHashMap<>();
@@ -42,6 +42,7 @@ final class PrefetchBudget {
      */
     private final long[] ignoredUntilMillis;
 
+    private Epoch epoch;
     private long ledgerMillis;
 
     PrefetchBudget(Epoch epoch, Clock clock) {
@@ -50,6 +51,21 @@ final class PrefetchBudget {
         lifetimeMillis = epoch.timing().batchLifetimeMillis();
         ignoredUntilMillis = new long[epoch.storage().size()];
         Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
+    }
+
+    void enter(Epoch next) {
+        epoch = next;
+        Arrays.fill(ignoredUntilMillis, Long.MIN_VALUE);
+    }
+
+    /** Reports the batches of earlier epochs, which no block to come can name, and gives their lanes the room back. */
+    void giveUpBefore(long epochNumber, Consumer<Hash> givenUp) {
+        for (Admitted each : List.copyOf(admitted.values())) {
+            if (each.header.epochNumber() < epochNumber) {
+                release(each.delivery);
+                givenUp.accept(each.delivery.batch);
+            }
+        }
     }
 
     boolean listensTo(NodeId holder) {
@@ -63,6 +79,7 @@ final class PrefetchBudget {
     /** Whether a block to come could name the batch, and no work on it has begun. */
     boolean wants(Hash batch, BatchHeader header) {
         return header.expiryMillis() >= ledgerMillis
+                && header.epochNumber() == epoch.number()
                 && epoch.hasLane(header.disperser())
                 && !admitted.containsKey(batch)
                 && !ordered.containsKey(batch);

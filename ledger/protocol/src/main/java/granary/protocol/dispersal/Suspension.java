@@ -1,8 +1,8 @@
 package granary.protocol.dispersal;
 
-import granary.protocol.genesis.Principal;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Timing;
 
 /**
@@ -26,7 +26,9 @@ public final class Suspension {
     /** Whether the key that signed the batch still has its lane. A new key does not answer for an old one's batches. */
     public static boolean isOfPresentKey(BatchHeader batch, Epoch present) {
         Principal lane = batch.disperser();
-        return present.hasLane(lane) && present.knows(batch.epochNumber()) && present.at(batch.epochNumber()).hasLane(lane)
+        return present.hasLane(lane)
+                && present.knows(batch.epochNumber())
+                && present.at(batch.epochNumber()).hasLane(lane)
                 && present.at(batch.epochNumber()).keyOf(lane).equals(present.keyOf(lane));
     }
 

@@ -1,15 +1,16 @@
 package granary.protocol.follow;
 
-import granary.protocol.message.ChainMessage;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import granary.protocol.genesis.Layer;
-import java.util.function.LongSupplier;
-import java.util.Set;
-import granary.protocol.genesis.NodeId;
-import granary.protocol.port.Host;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.port.Host;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
 /**
  * Chooses the nodes that a {@link ChainFollower} asks for blocks. A request waits at each of a few. The source that
  * answers first is kept, and the others are replaced over time, so a dead, slow or Byzantine source is dropped without

@@ -1,31 +1,20 @@
 package granary.protocol.follow;
 
-import java.util.Objects;
-import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
-import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Headers;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
-import granary.protocol.verify.Rejected;
-import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +38,7 @@ public final class ChainFollower {
 
     /** How often one more orderer is asked for the tip. */
     private static final long TIP_QUERY_MILLIS = 2000;
-    
+
     /**
      * A follower whose newest block is older than this counts itself as behind. Even an idle chain's newest block is
      * younger than this.
@@ -80,7 +69,6 @@ public final class ChainFollower {
         }
     }
 
-
     private final Host host;
     private final Pace pace;
     private final Consumer<Verified<ChainSegment>> next;
@@ -102,19 +90,27 @@ public final class ChainFollower {
     /** The shortest wait that the caller has named since we last asked for the next block. */
     private long expectedMillis = Long.MAX_VALUE;
 
-    public ChainFollower(Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
+    public ChainFollower(
+            Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
         this(verifier, host, pace, verifier.epoch().ordering(), after, next);
     }
 
     /** Follows the nodes of that layer, which is ordering or execution. */
-    public ChainFollower(Verifier verifier, Host host, Pace pace, Committee servers, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
+    public ChainFollower(
+            Verifier verifier,
+            Host host,
+            Pace pace,
+            Committee servers,
+            BlockHeader after,
+            Consumer<Verified<ChainSegment>> next) {
         this.host = host;
         this.pace = pace;
         this.next = next;
         head = after;
         tipQuery = new ChainTipQuery(verifier, host, servers, this::onLaterTip);
         sources = new BlockSources(host, servers, () -> head.height() + 1);
-        checker = new SegmentChecker(verifier, host, sources, pace.leastWaitMillis / 2, new Verdicts(), () -> ask(BUSY_SILENCE_MILLIS));
+        checker = new SegmentChecker(
+                verifier, host, sources, pace.leastWaitMillis / 2, new Verdicts(), () -> ask(BUSY_SILENCE_MILLIS));
         moveTo(after);
     }
 
@@ -181,7 +177,6 @@ public final class ChainFollower {
         tipQuery.renewStart();
     }
 
-
     /** Whether a quorum of the present epoch has named the tip, which shows that the epoch had not ended by then. */
     public boolean hasHeardPresentQuorum() {
         return tipQuery.hasQuorum();
@@ -225,7 +220,6 @@ public final class ChainFollower {
             }
         }
     }
-
 
     /** Asks a node that has said that it holds the next block. It need not be of the layer that is followed. */
     public void askAlso(NodeId holder) {
@@ -312,7 +306,6 @@ public final class ChainFollower {
         timeout = host.clock().after(pace.restMillis, () -> ask(silenceMillis));
     }
 
-
     private void ask(long silenceMillis) {
         resting = false;
         timeout.cancel();
@@ -348,7 +341,6 @@ public final class ChainFollower {
     private boolean isBehind() {
         return tipQuery.tip().height() > head.height();
     }
-
 
     private final class Verdicts implements SegmentChecker.Listener {
         @Override

@@ -1,12 +1,12 @@
 package granary.protocol.follow;
 
-import granary.protocol.port.Clock;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
@@ -28,17 +28,16 @@ final class ChainTipQuery {
     /** How often the orderers are asked again until a quorum has named the tip. */
     private static final long RETRY_MILLIS = 500;
 
-    
     private final Host host;
-    
+
     private final Runnable rose;
     private final BitSet answered = new BitSet();
     private final BitSet awaited = new BitSet();
     private final BitSet checking = new BitSet();
     private Verifier verifier;
-private Committee orderers;
-private Clock.Timer retry = Clock.Timer.NONE;
-private long nonce;
+    private Committee orderers;
+    private Clock.Timer retry = Clock.Timer.NONE;
+    private long nonce;
     private BlockHeader tip;
     private long heightAtStart = Long.MAX_VALUE;
     private long highestView;
@@ -75,7 +74,7 @@ private long nonce;
     }
 
     void askUntilQuorumAnswers() {
-retry.cancel();
+        retry.cancel();
         if (!hasQuorum()) {
             orderers.nodes().stream()
                     .filter(node -> !answered.get(node.index()))
@@ -114,7 +113,9 @@ retry.cancel();
         awaited.clear(orderer.index());
         VoteCertificate finalization = answer.finalization();
         // A tip that is only higher moves nothing, but is checked so that a forger is named.
-        if (finalization == null || answer.header().epoch() < verifier.epoch().number() || !(isLater(answer.header()) || answer.header().height() > tip.height())) {
+        if (finalization == null
+                || answer.header().epoch() < verifier.epoch().number()
+                || !(isLater(answer.header()) || answer.header().height() > tip.height())) {
             checkLatest(orderer, answer);
             return;
         }

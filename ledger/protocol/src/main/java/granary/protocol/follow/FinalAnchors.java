@@ -27,7 +27,7 @@ public final class FinalAnchors {
 
     private final NavigableMap<Long, BlockHeader> byHeight = new TreeMap<>();
     private long wantedHeight;
-private int restarts;
+    private int restarts;
 
     /** Sets the lowest block that the reader wants, and forgets the anchors below it. */
     public void want(long height) {

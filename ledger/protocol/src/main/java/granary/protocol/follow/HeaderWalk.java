@@ -109,12 +109,16 @@ final class HeaderWalk {
 
     private void check(NodeId orderer, List<BlockHeader> news, BlockHeader above) {
         checking = true;
-int restarts = anchors.restarts();
+        int restarts = anchors.restarts();
         host.workers().run(() -> verifier.ordering().ancestors(news, above), verdict -> {
             checking = false;
             switch (verdict) {
                 case Rejected<List<BlockHeader>>(Fault fault) -> host.monitor().blame(orderer, fault);
-                case Verified<List<BlockHeader>> verified -> { if (restarts == anchors.restarts()) { anchors.addAncestors(verified); } }
+                case Verified<List<BlockHeader>> verified -> {
+                    if (restarts == anchors.restarts()) {
+                        anchors.addAncestors(verified);
+                    }
+                }
             }
             if (walking) {
                 askNext();

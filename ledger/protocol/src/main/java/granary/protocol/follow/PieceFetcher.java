@@ -1,15 +1,14 @@
 package granary.protocol.follow;
 
-import granary.protocol.genesis.Peer;
-import java.util.HashSet;
-import java.util.Set;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Clock;
@@ -24,10 +23,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -81,7 +82,7 @@ public final class PieceFetcher {
 
     private long epoch;
 
-public PieceFetcher(Verifier verifier, Host host) {
+    public PieceFetcher(Verifier verifier, Host host) {
         this(verifier, host, MAX_TIMEOUT_MILLIS);
     }
 
@@ -92,7 +93,7 @@ public PieceFetcher(Verifier verifier, Host host) {
         code = verifier.batches().code();
         storage = verifier.epoch().storage();
         epoch = verifier.epoch().number();
-retryMillis = new long[storage.size()];
+        retryMillis = new long[storage.size()];
         answerMillis = new long[storage.size()];
         awaitedBy = new int[storage.size()];
         silentSinceMillis = new long[storage.size()];
@@ -155,15 +156,23 @@ retryMillis = new long[storage.size()];
 
     /** Whether an open fetch is waiting for this answer. */
     public boolean awaits(Peer sender, Pieces answer) {
-Fetch fetch = fetches.get(answer.batch());
-return fetch != null && (sender instanceof NodeId node ? node.layer() == Layer.STORAGE && fetch.awaited.get(node.index()) : fetch.leavers.contains(sender));
-}
+        Fetch fetch = fetches.get(answer.batch());
+        return fetch != null
+                && (sender instanceof NodeId node
+                        ? node.layer() == Layer.STORAGE && fetch.awaited.get(node.index())
+                        : fetch.leavers.contains(sender));
+    }
 
-public void receive(Peer sender, Pieces answer) {
-if (!awaits(sender, answer)) { return; }
-Fetch fetch = Objects.requireNonNull(fetches.get(answer.batch()));
-if (sender instanceof NodeId holder) { fetch.onAnswer(holder, answer.pieces()); }
-else if (sender instanceof Guest leaver) { fetch.onAnswer(leaver, answer.pieces()); }
+    public void receive(Peer sender, Pieces answer) {
+        if (!awaits(sender, answer)) {
+            return;
+        }
+        Fetch fetch = Objects.requireNonNull(fetches.get(answer.batch()));
+        if (sender instanceof NodeId holder) {
+            fetch.onAnswer(holder, answer.pieces());
+        } else if (sender instanceof Guest leaver) {
+            fetch.onAnswer(leaver, answer.pieces());
+        }
     }
 
     private long timeoutMillis(long atLeastMillis) {
@@ -194,9 +203,9 @@ else if (sender instanceof Guest leaver) { fetch.onAnswer(leaver, answer.pieces(
         private final BitSet countedOn = new BitSet();
 
         /** The leavers that have been asked, each of which may answer once. */
-private final Set<Peer> leavers = new HashSet<>();
+        private final Set<Peer> leavers = new HashSet<>();
 
-private final BitSet overdue = new BitSet();
+        private final BitSet overdue = new BitSet();
         private final BitSet served = new BitSet();
         private final Deque<NodeId> unasked = new ArrayDeque<>();
         private Clock.Timer timeout = Clock.Timer.NONE;
@@ -259,12 +268,12 @@ private final BitSet overdue = new BitSet();
         }
 
         private void ask(List<NodeId> nodes) {
-var asked = new ArrayList<Peer>(nodes);
-for (NodeId node : nodes) {
-if (certified.header().epochNumber() < epoch && host.network().isConnected(Guest.leaver(node))) {
-asked.add(Guest.leaver(node));
-leavers.add(Guest.leaver(node));
-}
+            var asked = new ArrayList<Peer>(nodes);
+            for (NodeId node : nodes) {
+                if (certified.header().epochNumber() < epoch && host.network().isConnected(Guest.leaver(node))) {
+                    asked.add(Guest.leaver(node));
+                    leavers.add(Guest.leaver(node));
+                }
                 if (!awaited.get(node.index())) {
                     awaited.set(node.index());
                     askedMillis[node.index()] = host.clock().steadyMillis();
@@ -320,12 +329,17 @@ leavers.add(Guest.leaver(node));
         }
 
         void onAnswer(Guest leaver, List<Piece> offered) {
-leavers.remove(leaver);
-if (take(leaver, leaver.seat(), offered)) { served.set(leaver.seat().index()); }
-if (lacking() == 0) { finish(); }
-}
+            leavers.remove(leaver);
+            if (take(leaver, leaver.seat(), offered)) {
+                served.set(leaver.seat().index());
+            }
+            if (lacking() == 0) {
+                finish();
+            }
+        }
 
-void onOffer(NodeId sender, List<Piece> offered) { if (take(sender, sender, offered)) {
+        void onOffer(NodeId sender, List<Piece> offered) {
+            if (take(sender, sender, offered)) {
                 served.set(sender.index());
             } else if (signers.get(sender.index()) || !offered.isEmpty()) {
                 suspect(sender.index());
@@ -333,7 +347,7 @@ void onOffer(NodeId sender, List<Piece> offered) { if (take(sender, sender, offe
         }
 
         /** Whether the sender gave that seat's piece, or enough others to finish with. */
-private boolean take(Peer sender, NodeId seat, List<Piece> offered) {
+        private boolean take(Peer sender, NodeId seat, List<Piece> offered) {
             for (Piece piece : offered.subList(0, Math.min(offered.size(), code.piecesNeeded()))) {
                 switch (verifier.batches().piece(certified.header(), piece)) {
                     case Rejected<Piece>(Fault fault) -> {

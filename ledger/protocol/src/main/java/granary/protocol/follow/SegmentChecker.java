@@ -1,24 +1,25 @@
 package granary.protocol.follow;
 
-import granary.protocol.genesis.Epoch;
-import java.util.function.Consumer;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
-import granary.protocol.verify.Verifier;
-import granary.protocol.verify.Rejected;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.OrderingVerifier;
-import java.util.List;
-import granary.protocol.message.ChainMessage;
-import java.util.function.Supplier;
-import java.util.Optional;
+import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
-import java.util.Map;
-import granary.protocol.chain.Block;
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Judges the segments that are offered to a {@link ChainFollower} against its head. They are verified one at a time,
  * because the others mostly hold the same blocks, and then need no check at all.
@@ -63,7 +64,8 @@ final class SegmentChecker {
     private boolean checking;
 
     /** The callback runs whenever a walk has arrived at the wanted block. */
-    SegmentChecker(Verifier verifier, Host host, BlockSources sources, long pageMillis, Listener listener, Runnable walked) {
+    SegmentChecker(
+            Verifier verifier, Host host, BlockSources sources, long pageMillis, Listener listener, Runnable walked) {
         this.verifier = verifier;
         this.host = host;
         this.sources = sources;
@@ -79,7 +81,8 @@ final class SegmentChecker {
     void onHeadMoved() {
         BlockHeader head = listener.head();
         Epoch present = verifier.epoch();
-        BlockHeader opening = head.epoch() < present.number() ? verifier.at(head.epoch() + 1).opening() : null;
+        BlockHeader opening =
+                head.epoch() < present.number() ? verifier.at(head.epoch() + 1).opening() : null;
         walk.stop();
         anchors.want(head.height() + 1);
         if (opening != null && !opening.equals(nextOpening)) {
@@ -93,7 +96,9 @@ final class SegmentChecker {
         BlockHeader head = listener.head();
         Epoch present = verifier.epoch();
         return (nextOpening != null && head.height() >= nextOpening.height())
-                || (head.isOpening() && head.epoch() <= present.number() && !head.equals(verifier.at(head.epoch()).opening()));
+                || (head.isOpening()
+                        && head.epoch() <= present.number()
+                        && !head.equals(verifier.at(head.epoch()).opening()));
     }
 
     void hold() {
@@ -133,14 +138,17 @@ final class SegmentChecker {
 
     private void check(NodeId sender, ChainSegment offered) {
         BlockHeader head = listener.head();
-        List<Block> news = offered.blocks().stream().filter(block -> block.height() > head.height()).toList();
+        List<Block> news = offered.blocks().stream()
+                .filter(block -> block.height() > head.height())
+                .toList();
         var segment = new ChainSegment(news, offered.bridge(), offered.finalization());
         BlockHeader first = news.getFirst().header();
         OrderingVerifier ordering = verifier.ordering();
         boolean needsAnchor = segment.isDetached() || nextOpening != null;
         Optional<BlockHeader> anchor = needsAnchor ? anchors.within(segment) : Optional.empty();
-        Supplier<Verdict<ChainSegment>> proof = () -> anchor.map(known -> ordering.segmentEndingOn(known.digest(), through(known, segment)))
-                .orElseGet(() -> ordering.segment(segment));
+        Supplier<Verdict<ChainSegment>> proof =
+                () -> anchor.map(known -> ordering.segmentEndingOn(known.digest(), through(known, segment)))
+                        .orElseGet(() -> ordering.segment(segment));
         if (needsAnchor && anchor.isEmpty()) {
             walkDownTo(sender, segment);
         } else if (first.follows(head)) {
@@ -156,7 +164,9 @@ final class SegmentChecker {
 
     /** A segment that ends on its anchor keeps its own finalization. */
     private static ChainSegment through(BlockHeader anchor, ChainSegment segment) {
-        return anchor.height() == segment.last().height() && segment.bridge().isEmpty() ? segment : segment.detachedThrough(anchor.height());
+        return anchor.height() == segment.last().height() && segment.bridge().isEmpty()
+                ? segment
+                : segment.detachedThrough(anchor.height());
     }
 
     /** A block that was given up is older than any that came after the recovery, so showing one again has no effect. */
@@ -176,7 +186,9 @@ final class SegmentChecker {
         }
         OrderingVerifier ordering = verifier.ordering();
         Consumer<Verified<BlockHeader>> keep = anchors::addFinalized;
-        verify(sender, () -> ordering.finalized(segment.finalized(), segment.finalization()),
+        verify(
+                sender,
+                () -> ordering.finalized(segment.finalized(), segment.finalization()),
                 keep.andThen(whileAt(listener.head(), _ -> walk.start())));
     }
 

@@ -21,14 +21,13 @@ public final class AbsenceDetector {
      */
     private static final long TOGETHER_MILLIS = 15_000;
 
-    
     private final Clock clock;
     private final Runnable wasAway;
     private final Map<NodeId, Long> brokenMillis = new HashMap<>();
 
     private Epoch epoch;
 
-public AbsenceDetector(Epoch epoch, Clock clock, Runnable wasAway) {
+    public AbsenceDetector(Epoch epoch, Clock clock, Runnable wasAway) {
         this.epoch = epoch;
         this.clock = clock;
         this.wasAway = wasAway;

@@ -183,7 +183,9 @@ public final class LaneQuotas {
     boolean wouldSuspend(BatchHeader header) {
         Quota quota = byLane.get(header.disperser());
         long chainMillis = pieceStore.followed().timeMillis();
-        return quota != null && Suspension.isOfPresentKey(header, epoch) && header.cutMillis() <= chainMillis + epoch.timing().batchLifetimeMillis()
+        return quota != null
+                && Suspension.isOfPresentKey(header, epoch)
+                && header.cutMillis() <= chainMillis + epoch.timing().batchLifetimeMillis()
                 && Suspension.outlasts(header, chainMillis, epoch.timing())
                 && (quota.voidBatch == null || Suspension.supersedes(header, quota.voidBatch, epoch.timing()));
     }

@@ -42,8 +42,10 @@ final class PieceAdmission {
         if (!header.disperser().equals(sender.principal()) || !identity.epoch().hasLane(header.disperser())) {
             return new Reject(Fault.UNEXPECTED_MESSAGE);
         }
-        if (header.epochNumber() != identity.epoch().number()) { return new Reject(Fault.WRONG_EPOCH); }
-if (header.expiryMillis() - header.cutMillis()
+        if (header.epochNumber() != identity.epoch().number()) {
+            return new Reject(Fault.WRONG_EPOCH);
+        }
+        if (header.expiryMillis() - header.cutMillis()
                 > identity.epoch().timing().batchLifetimeMillis()) {
             return new Reject(Fault.BAD_LIFETIME);
         }

@@ -39,7 +39,6 @@ public final class StorageReadiness {
         COMPLETE
     }
 
-    
     private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
@@ -47,7 +46,7 @@ public final class StorageReadiness {
     private final boolean diskWasEmpty;
     private final OldPromises oldPromises;
     private NodeIdentity identity;
-private boolean lost;
+    private boolean lost;
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
@@ -82,9 +81,11 @@ private boolean lost;
         disk.sync(writes, synced);
     }
 
-    public void enter(NodeIdentity next) { identity = next; }
+    public void enter(NodeIdentity next) {
+        identity = next;
+    }
 
-public boolean isLost() {
+    public boolean isLost() {
         return lost;
     }
 
@@ -128,7 +129,9 @@ public boolean isLost() {
         extendingHistory = !isAtTip() || mayOweMore() || !hasFollowedToItsSeat();
         if (completeness == Completeness.INCOMPLETE
                 && maySign()
-                && !mayOweMore() && hasFollowedToItsSeat() && missing.gaps().isEmptyBefore(historyEnd)) {
+                && !mayOweMore()
+                && hasFollowedToItsSeat()
+                && missing.gaps().isEmptyBefore(historyEnd)) {
             complete();
         }
     }
@@ -152,19 +155,20 @@ public boolean isLost() {
             return NodeStatus.ready(height);
         }
         if (missing.size() == 0 && !hasFollowedToItsSeat()) {
-return new NodeStatus(NodeStatus.State.REFILLING, height, "following the chain until its epoch opens");
-}
-String detail = missing.size() == 0 && mayOweMore()
+            return new NodeStatus(NodeStatus.State.REFILLING, height, "following the chain until its epoch opens");
+        }
+        String detail = missing.size() == 0 && mayOweMore()
                 ? "following the chain until nothing that it may have signed before this start can be ordered"
                 : "rebuilding " + missing.size() + " pieces that it lacks";
         return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
     }
 
     private boolean hasFollowedToItsSeat() {
-return identity.isSeated() && pieceStore.followed().epoch() >= identity.epoch().number();
-}
+        return identity.isSeated()
+                && pieceStore.followed().epoch() >= identity.epoch().number();
+    }
 
-private boolean mayOweMore() {
+    private boolean mayOweMore() {
         return oldPromises.mayBeOrderedAfter(pieceStore.followed().timeMillis());
     }
 

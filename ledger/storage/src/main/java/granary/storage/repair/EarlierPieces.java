@@ -1,11 +1,12 @@
 package granary.storage.repair;
 
 import granary.protocol.genesis.Epoch;
-import granary.protocol.port.Writes;
-import granary.storage.store.PieceStore;
-import granary.storage.store.MissingPieces;
-import org.jspecify.annotations.Nullable;
 import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.storage.store.MissingPieces;
+import granary.storage.store.PieceStore;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides whether this node is <b>complete</b> in the present epoch: it has synced its piece of every batch that was
  * ordered before the opening block, or the proof that the batch is void. Leavers delete their data on that word.

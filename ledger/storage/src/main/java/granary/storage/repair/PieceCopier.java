@@ -1,20 +1,22 @@
 package granary.storage.repair;
 
-import granary.protocol.port.Host;
-import java.util.Optional;
-import granary.protocol.verify.Fault;
-import java.util.Map;
-import granary.protocol.verify.BatchVerifier;
-import granary.protocol.port.NodeIdentity;
 import granary.protocol.batch.Piece;
-import granary.protocol.port.Clock;
-import granary.protocol.genesis.Peer;
-import granary.protocol.message.StorageMessage;
-import granary.protocol.crypto.Hash;
 import granary.protocol.certificate.BatchHeader;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Guest;
+import granary.protocol.genesis.Peer;
 import granary.protocol.limit.TokenBucket;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.verify.BatchVerifier;
+import granary.protocol.verify.Fault;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
 /**
  * Copies a newcomer's pieces from the node whose seat it takes, which costs a twentieth as much as rebuilding them. Each
  * piece is checked against its batch's root. Whatever that node does not give promptly is left to be rebuilt.
@@ -43,7 +45,8 @@ final class PieceCopier {
     PieceCopier(NodeIdentity identity, Host host) {
         this.identity = identity;
         this.host = host;
-        rate = new TokenBucket(BYTES_PER_SECOND, BYTES_PER_SECOND / 10, host.clock().steadyMillis());
+        rate = new TokenBucket(
+                BYTES_PER_SECOND, BYTES_PER_SECOND / 10, host.clock().steadyMillis());
     }
 
     void enter(NodeIdentity next) {
@@ -64,7 +67,9 @@ final class PieceCopier {
     /** Calls back once, in a later event. The caller bounds how many copies it has open. */
     void copy(BatchHeader header, Consumer<Optional<Piece>> done) {
         Hash batch = header.id();
-        rate.spend(REQUEST_BYTES + identity.verifier().batches().code().pieceLength(header), host.clock().steadyMillis());
+        rate.spend(
+                REQUEST_BYTES + identity.verifier().batches().code().pieceLength(header),
+                host.clock().steadyMillis());
         Clock.Timer timeout = host.clock().after(TIMEOUT_MILLIS, () -> {
             copies.remove(batch);
             rest();
@@ -90,8 +95,10 @@ final class PieceCopier {
         copy.timeout.cancel();
         BatchVerifier verifier = identity.verifier().batches();
         int index = verifier.code().pieceOf(identity.self().index(), answer.batch());
-        Optional<Piece> offered = answer.pieces().stream().filter(piece -> piece.index() == index).findFirst();
-        Optional<Piece> sound = offered.filter(piece -> verifier.piece(copy.header, piece).holds());
+        Optional<Piece> offered =
+                answer.pieces().stream().filter(piece -> piece.index() == index).findFirst();
+        Optional<Piece> sound =
+                offered.filter(piece -> verifier.piece(copy.header, piece).holds());
         if (offered.isPresent() && sound.isEmpty()) {
             host.monitor().blame(sender, Fault.BAD_PIECE);
             rest();

@@ -1,9 +1,7 @@
 package granary.storage.repair;
 
-import granary.protocol.verify.ExecutionVerifier;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
@@ -12,6 +10,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
+import granary.protocol.verify.ExecutionVerifier;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
@@ -37,10 +36,8 @@ final class PieceDeleter {
     /** Expired pieces are deleted this many at a time. */
     private static final int PIECES_PER_WRITE = 256;
 
-    
     private final Host host;
     private final Disk disk;
-    
 
     /** The digests of the last blocks followed, by height. A block is here only once all that it changed is written. */
     private final NavigableMap<Long, Hash> followed = new TreeMap<>();
@@ -52,7 +49,7 @@ final class PieceDeleter {
     private @Nullable Attestation ahead;
 
     private Verifier verifier;
-private int lastAsked;
+    private int lastAsked;
     private long nextAskMillis = Long.MIN_VALUE;
     private long sealedMillis;
     private boolean deleting;
@@ -61,14 +58,16 @@ private int lastAsked;
         this.host = host;
         this.disk = disk;
         verifier = identity.verifier();
-        
+
         lastAsked = identity.self().index();
     }
 
     /** Only a seal of the present epoch counts, since retired keys could seal a branch that lost. */
-void enter(Verifier next) { verifier = next; }
+    void enter(Verifier next) {
+        verifier = next;
+    }
 
-/** Call this once the changes that the segment caused are written. */
+    /** Call this once the changes that the segment caused are written. */
     void onFollowed(ChainSegment segment) {
         segment.blocks().forEach(block -> followed.put(block.height(), block.digest()));
         Attestation reached = ahead;
@@ -92,7 +91,7 @@ void enter(Verifier next) { verifier = next; }
         }
         asked.clear(executor.index());
         ExecutionVerifier present = verifier.execution();
-host.workers().run(() -> present.agreed(seal.attestation(), seal.executors()), verdict -> {
+        host.workers().run(() -> present.agreed(seal.attestation(), seal.executors()), verdict -> {
             switch (verdict) {
                 case Verified<Attestation> sealed -> onSealed(sealed.value());
                 case Rejected<Attestation>(Fault fault) -> host.monitor().blame(executor, fault);

@@ -1,19 +1,18 @@
 package granary.storage.repair;
 
-import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Layer;
-import granary.protocol.dispersal.Suspension;
-import granary.protocol.verify.Verifier;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.dispersal.Suspension;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Repairing;
 import granary.protocol.port.Host;
@@ -22,6 +21,7 @@ import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceIndex;
@@ -30,7 +30,6 @@ import granary.storage.store.StoredPiece;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +53,11 @@ public final class PieceRepairer {
     private final Runnable repaired;
     private final PieceFetcher fetcher;
     private final PieceCopier copier;
-private final RepairPacer pace;
+    private final RepairPacer pace;
     private final GapFillPacer gapPace;
     private final Map<Hash, Repair> repairs = new HashMap<>();
     private NodeIdentity identity;
-private long bytesInRepair;
+    private long bytesInRepair;
     private long gapsCounted;
     private boolean paused;
     private long nextAnnouncementMillis = Long.MIN_VALUE;
@@ -73,7 +72,7 @@ private long bytesInRepair;
             Runnable repaired) {
         this.identity = identity;
         self = identity.self();
-this.host = host;
+        this.host = host;
         this.missing = missing;
         this.index = index;
         this.readiness = readiness;
@@ -81,19 +80,25 @@ this.host = host;
         this.repaired = repaired;
         fetcher = new PieceFetcher(identity.verifier(), host);
         copier = new PieceCopier(identity, host);
-gapPace = new GapFillPacer(host.clock(), host.random());
+        gapPace = new GapFillPacer(host.clock(), host.random());
         pace = new RepairPacer(identity.epoch().storage(), host.clock());
     }
 
     public void enter(NodeIdentity next) {
-identity = next;
-fetcher.enter(next.verifier());
-copier.enter(next);
-}
+        identity = next;
+        fetcher.enter(next.verifier());
+        copier.enter(next);
+    }
 
-public void connected(Peer peer) { copier.connected(peer); }
+    public void connected(Peer peer) {
+        copier.connected(peer);
+    }
 
-public void onPieces(Peer sender, Pieces pieces) { if (!copier.receive(sender, pieces)) { fetcher.receive(sender, pieces); } }
+    public void onPieces(Peer sender, Pieces pieces) {
+        if (!copier.receive(sender, pieces)) {
+            fetcher.receive(sender, pieces);
+        }
+    }
 
     public void onRepairing(NodeId other) {
         pace.onRepairing(other);
@@ -110,7 +115,7 @@ public void onPieces(Peer sender, Pieces pieces) { if (!copier.receive(sender, p
     public void abandonAll() {
         repairs.keySet().forEach(fetcher::cancel);
         copier.cancelAll();
-repairs.clear();
+        repairs.clear();
         bytesInRepair = 0;
     }
 
@@ -122,7 +127,7 @@ repairs.clear();
             return;
         }
         pace.shareWithNewcomers(identity.isSeated() ? 0 : otherNewcomers());
-while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
+        while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
             long waitMillis = Math.max(pace.waitMillis(), copier.waitMillis());
             if (waitMillis > 0) {
                 pauseFor(waitMillis);
@@ -136,12 +141,17 @@ while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInR
     }
 
     private long otherNewcomers() {
-return host.membership().pending().stream()
-.flatMap(pending -> pending.charter().terms().newcomersSince(identity.epoch().terms()).stream())
-.filter(seat -> seat.layer() == Layer.STORAGE && !seat.equals(self)).count();
-}
+        return host.membership().pending().stream()
+                .flatMap(pending -> pending
+                        .charter()
+                        .terms()
+                        .newcomersSince(identity.epoch().terms())
+                        .stream())
+                .filter(seat -> seat.layer() == Layer.STORAGE && !seat.equals(self))
+                .count();
+    }
 
-/** A node that has lost its disk counts as faulty until it is complete, so its gaps are not paced separately. */
+    /** A node that has lost its disk counts as faulty until it is complete, so its gaps are not paced separately. */
     private boolean fillGap() {
         long waitMillis =
                 readiness.isLost() ? 0 : gapPace.waitMillis(missing.gaps().size(), pace.repairers());
@@ -167,7 +177,7 @@ return host.membership().pending().stream()
     private boolean repairNextOf(RepairQueue backlog) {
         RepairQueue.Item item = backlog.take();
         if (item != null) {
-            
+
             new Repair(backlog, item).start();
         }
         return item != null;
@@ -218,22 +228,24 @@ return host.membership().pending().stream()
             }
             bytesInRepair += batch.header().length();
             if (copier.canCopy(batch.header())) {
-copier.copy(batch.header(), copied -> copied.ifPresentOrElse(this::keepCopy, this::fetch));
-} else { fetch(); }
-}
+                copier.copy(batch.header(), copied -> copied.ifPresentOrElse(this::keepCopy, this::fetch));
+            } else {
+                fetch();
+            }
+        }
 
-private void keepCopy(Piece own) {
-host.monitor().count("pieces_copied", 1);
-pace.onCopied(batch.header().length());
-keep(new Rebuilt(new StoredPiece(batch.header(), List.of(own)), null));
-}
+        private void keepCopy(Piece own) {
+            host.monitor().count("pieces_copied", 1);
+            pace.onCopied(batch.header().length());
+            keep(new Rebuilt(new StoredPiece(batch.header(), List.of(own)), null));
+        }
 
-private void fetch() {
-pace.charge(batch.header().length());
-announce();
-fetcher.fetch(batch, pieces -> {
-Verifier verifier = identity.verifier();
-host.workers().runInBackground(() -> rebuild(verifier, batch.signedHeader(), pieces), this::keep);
+        private void fetch() {
+            pace.charge(batch.header().length());
+            announce();
+            fetcher.fetch(batch, pieces -> {
+                Verifier verifier = identity.verifier();
+                host.workers().runInBackground(() -> rebuild(verifier, batch.signedHeader(), pieces), this::keep);
             });
         }
 
@@ -242,7 +254,9 @@ host.workers().runInBackground(() -> rebuild(verifier, batch.signedHeader(), pie
                 return;
             }
             if (rebuilt.evidence() != null) {
-                if (Suspension.isOfPresentKey(batch.header(), identity.epoch())) { host.monitor().blame(batch.header().disperser().asPeer(), Fault.BAD_CODING); }
+                if (Suspension.isOfPresentKey(batch.header(), identity.epoch())) {
+                    host.monitor().blame(batch.header().disperser().asPeer(), Fault.BAD_CODING);
+                }
                 evidenceStore.keep(rebuilt.evidence());
             }
             host.monitor().count("pieces_repaired", 1);

@@ -40,8 +40,8 @@ final class RepairPacer {
     /** This never exceeds the cost of the backlog, because repairs are charged to it first. */
     private long creditBytes;
 
-/** Newcomers have no links to each other, so they cannot announce themselves. */
-private long otherNewcomers;
+    /** Newcomers have no links to each other, so they cannot announce themselves. */
+    private long otherNewcomers;
 
     RepairPacer(Committee storage, Clock clock) {
         this.clock = clock;
@@ -54,12 +54,16 @@ private long otherNewcomers;
         repairingUntilMillis[other.index()] = clock.steadyMillis() + 2 * ANNOUNCE_MILLIS;
     }
 
-    void shareWithNewcomers(long others) { otherNewcomers = others; }
+    void shareWithNewcomers(long others) {
+        otherNewcomers = others;
+    }
 
-/** The batch needed no rebuilding after all, so what it paid for its repair lapses. */
-void onCopied(int batchBytes) { creditBytes -= Math.min(creditBytes, costOf(batchBytes)); }
+    /** The batch needed no rebuilding after all, so what it paid for its repair lapses. */
+    void onCopied(int batchBytes) {
+        creditBytes -= Math.min(creditBytes, costOf(batchBytes));
+    }
 
-void onNewlyMissing(int batchBytes) {
+    void onNewlyMissing(int batchBytes) {
         creditBytes += costOf(batchBytes);
     }
 
@@ -74,7 +78,9 @@ void onNewlyMissing(int batchBytes) {
     /** Counts this node and those that have recently announced a bulk repair. */
     long repairers() {
         long nowMillis = clock.steadyMillis();
-        return 1 + otherNewcomers + Arrays.stream(repairingUntilMillis)
+        return 1
+                + otherNewcomers
+                + Arrays.stream(repairingUntilMillis)
                         .filter(untilMillis -> untilMillis > nowMillis)
                         .count();
     }

@@ -1,6 +1,5 @@
 package granary.storage.repair;
 
-import granary.protocol.verify.Verifier;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
@@ -12,6 +11,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
@@ -27,7 +27,6 @@ public final class RetentionTracker {
     /** How often a starting node checks whether it has reached the tip. */
     private static final long REVIEW_MILLIS = 250;
 
-    
     private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
@@ -39,8 +38,8 @@ public final class RetentionTracker {
     private final PieceDeleter deleter;
     private final Runnable abandonRepairs;
     private NodeIdentity identity;
-private EarlierPieces earlier;
-private int unwrittenSegments;
+    private EarlierPieces earlier;
+    private int unwrittenSegments;
 
     /** Until a segment has extended its last block, that may be one that was given up, and so may what it owes. */
     private boolean hasFollowed;
@@ -65,7 +64,7 @@ private int unwrittenSegments;
         this.written = written;
         this.abandonRepairs = abandonRepairs;
         earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
-deleter = new PieceDeleter(identity, host, disk);
+        deleter = new PieceDeleter(identity, host, disk);
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
     }
@@ -77,19 +76,23 @@ deleter = new PieceDeleter(identity, host, disk);
     }
 
     public void enter(NodeIdentity next) {
-identity = next;
-earlier = new EarlierPieces(disk, pieceStore, missing, next.epoch().number());
-deleter.enter(next.verifier());
-follower.enter(next.verifier());
-review();
-}
+        identity = next;
+        earlier = new EarlierPieces(disk, pieceStore, missing, next.epoch().number());
+        deleter.enter(next.verifier());
+        follower.enter(next.verifier());
+        review();
+    }
 
-/** Whether this node holds its piece of all that was ordered before the present epoch. */
-public boolean isComplete() { return earlier.areAllHeld(); }
+    /** Whether this node holds its piece of all that was ordered before the present epoch. */
+    public boolean isComplete() {
+        return earlier.areAllHeld();
+    }
 
-public void connected(NodeId orderer) { follower.connected(orderer); }
+    public void connected(NodeId orderer) {
+        follower.connected(orderer);
+    }
 
-public void receive(NodeId orderer, ChainMessage message) {
+    public void receive(NodeId orderer, ChainMessage message) {
         follower.receive(orderer, message);
         review();
     }
@@ -105,7 +108,9 @@ public void receive(NodeId orderer, ChainMessage message) {
             follower.resume();
         }
         readiness.review(follower);
-if (!follower.isAstray()) { earlier.review(); }
+        if (!follower.isAstray()) {
+            earlier.review();
+        }
         host.monitor().gauge("pieces_missing", missing.size());
     }
 
@@ -133,7 +138,7 @@ if (!follower.isAstray()) { earlier.review(); }
         readiness.recordLoss(writes);
         readiness.onRewind();
         pieceStore.rewind(writes);
-earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
+        earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
         disk.write(writes, () -> {
             deleter.onRewind();
             review();
@@ -178,12 +183,15 @@ earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number()
      */
     private void noteMissing(PieceStore.Lacking lacking, Writes writes) {
         Verifier ofBlock = identity.verifier().at(lacking.epoch());
-if (!ofBlock.storage().certificate(lacking.certificate()).holds()) {
+        if (!ofBlock.storage().certificate(lacking.certificate()).holds()) {
             host.monitor().count("false_certificates", 1);
             return;
         }
-        boolean hadTheSeat = ofBlock.epoch().keyOf(identity.self()).equals(identity.signer().publicKey());
-for (CertifiedBatch batch : lacking.batches()) { boolean owed = hadTheSeat && batch.holders().contains(identity.self().index());
+        boolean hadTheSeat =
+                ofBlock.epoch().keyOf(identity.self()).equals(identity.signer().publicKey());
+        for (CertifiedBatch batch : lacking.batches()) {
+            boolean owed =
+                    hadTheSeat && batch.holders().contains(identity.self().index());
             if (owed && !readiness.isLost()) {
                 readiness.recordLoss(writes);
             }

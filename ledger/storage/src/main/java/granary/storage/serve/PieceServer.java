@@ -1,6 +1,7 @@
 package granary.storage.serve;
 
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
@@ -12,7 +13,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.storage.store.BatchKey;
-import granary.storage.store.StoredPiece;
 
 /**
  * Serves pieces to executors, repairing nodes and members, whatever state this node is in. A piece carries its own
@@ -42,17 +42,21 @@ public final class PieceServer {
 
     public void onRequest(Peer reader, PieceRequest request) {
         var key = new BatchKey(request.expiryMillis(), request.batch());
-        StoredPiece cached = cache.get(key);
         switch (reader) {
-            case ClientId client -> members.serve(client.member(), reader, key, cached);
-            case Guest _, Outsider _ -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
-            case NodeId(Layer layer, int index) -> {
-                switch (layer) {
-                    case EXECUTION -> executors.serve(index, reader, key, cached);
-                    case STORAGE -> repairers.serve(index, reader, key, cached);
-                    case ORDERING -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
-                }
-            }
+            case ClientId client -> members.serve(client.member(), reader, key, cache.get(key));
+            case NodeId node -> serve(node.layer(), node.index(), reader, key);
+            // A newcomer waits in a line of its own, beside that of its seat's holder.
+            case Guest newcomer ->
+                serve(newcomer.layer(), Committee.MAX_SIZE + newcomer.seat().index(), reader, key);
+            case Outsider _ -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void serve(Layer layer, int line, Peer reader, BatchKey key) {
+        switch (layer) {
+            case EXECUTION -> executors.serve(line, reader, key, cache.get(key));
+            case STORAGE -> repairers.serve(line, reader, key, cache.get(key));
+            case ORDERING -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
         }
     }
 }

@@ -126,10 +126,11 @@ public final class PieceStore {
     }
 
     /** Returns the batches of that epoch that are held here and may yet be ordered. */
-public List<SignedHeader> unorderedIn(Epoch present) {
+    public List<SignedHeader> unorderedIn(Epoch present) {
         return current.values().stream()
                 .filter(batch -> batch.state() == State.HELD)
-                .map(Current::signed).filter(signed -> signed.header().epochNumber() == present.number())
+                .map(Current::signed)
+                .filter(signed -> signed.header().epochNumber() == present.number())
                 .toList();
     }
 
@@ -182,8 +183,10 @@ public List<SignedHeader> unorderedIn(Epoch present) {
             }
             if (!unknown.isEmpty()) {
                 List<CertifiedBatch> all = block.certificate().certified();
-                lacking.add(new Lacking(block.header().epoch(), 
-                        block.certificate(), unknown.stream().mapToObj(all::get).toList()));
+                lacking.add(new Lacking(
+                        block.header().epoch(),
+                        block.certificate(),
+                        unknown.stream().mapToObj(all::get).toList()));
             }
         }
         forgetPassed(writes);

@@ -4,6 +4,7 @@ import granary.execution.ledger.dedup.KeyedHash;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.RecordKey;
@@ -73,7 +74,7 @@ public final class KeyWindow {
     KeyWindow(Epoch epoch, KeyedHash keyedHash, long firstRow) {
         this.keyedHash = keyedHash;
         windowMillis = epoch.timing().idWindowMillis();
-        table = new int[buckets(epoch) / PART_BUCKETS][];
+        table = new int[buckets(mostKeys(epoch)) / PART_BUCKETS][];
         firstPage = firstRow / PAGE_ROWS;
         nextRow = firstPage * PAGE_ROWS;
     }
@@ -84,11 +85,11 @@ public final class KeyWindow {
     }
 
     /** Returns the heap that the window takes at most. Each part of the table has a header, of a tenth at most. */
-    public static long mostBytes(Epoch epoch) {
-        long mostBlocks = Math.min(epoch.timing().idWindowMillis(), mostKeys(epoch) / BatchHeader.MIN_WEIGHT);
-        return (mostKeys(epoch) + 2 * PAGE_ROWS) * BYTES_PER_KEY
+    public static long mostBytes(Timing timing, long mostKeys) {
+        long mostBlocks = Math.min(timing.idWindowMillis(), mostKeys / BatchHeader.MIN_WEIGHT);
+        return (mostKeys + 2 * PAGE_ROWS) * BYTES_PER_KEY
                 + mostBlocks * BYTES_PER_BLOCK
-                + buckets(epoch) * 11L * Integer.BYTES / 10;
+                + buckets(mostKeys) * 11L * Integer.BYTES / 10;
     }
 
     /** Brings these claims' buckets into the processor's cache together, where the rules would wait for each in turn. */
@@ -196,9 +197,7 @@ public final class KeyWindow {
         return (int) keyedHash.of(key.high(), key.low(), log, 0) & (table.length * PART_BUCKETS - 1);
     }
 
-    private static int buckets(Epoch epoch) {
-        return 2
-                * Integer.highestOneBit(
-                        Math.clamp(mostKeys(epoch) / MOST_KEYS_PER_BUCKET, PART_BUCKETS, MAX_BUCKETS / 2));
+    private static int buckets(long mostKeys) {
+        return 2 * Integer.highestOneBit(Math.clamp(mostKeys / MOST_KEYS_PER_BUCKET, PART_BUCKETS, MAX_BUCKETS / 2));
     }
 }

@@ -1,5 +1,6 @@
 package granary.execution.ledger.rules;
 
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.HoldId;
@@ -49,10 +50,10 @@ final class HoldQueues {
     }
 
     /** Takes out the ended holds that their members have no room for, the earliest first. */
-    void dropSurplus(Consumer<HoldId> dropped) {
+    void dropSurplus(Capacity capacity, Consumer<HoldId> dropped) {
         for (int member = 0; member < ended.size(); member++) {
             NavigableSet<Item> own = ended.get(member);
-            while (own.size() > epoch.capacity().limitsOf(member).holds()) {
+            while (own.size() > capacity.limitsOf(member).holds()) {
                 dropped.accept(own.removeFirst().hold);
             }
         }

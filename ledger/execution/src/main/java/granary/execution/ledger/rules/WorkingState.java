@@ -45,7 +45,12 @@ public final class WorkingState {
         }
     }
 
-    private final Epoch epoch;
+    /** The newest epoch that is known. */
+    private Epoch newest;
+
+    /** The epoch of the block that is running. */
+    private Epoch epoch;
+
     private final Register register;
     private final EntryLog entries;
     private final HoldQueues holds;
@@ -60,6 +65,7 @@ public final class WorkingState {
     private WorkingAccounts accounts;
 
     public WorkingState(Epoch epoch, Register register) {
+        newest = epoch;
         this.epoch = epoch;
         this.register = register;
         accounts = new WorkingAccounts(register, 0);
@@ -76,6 +82,10 @@ public final class WorkingState {
         entries = new EntryLog(filedEntries.clone());
     }
 
+    public void enter(Epoch next) {
+        newest = next;
+    }
+
     public Epoch epoch() {
         return epoch;
     }
@@ -85,6 +95,7 @@ public final class WorkingState {
     }
 
     public void begin(BlockHeader block) {
+        epoch = newest.at(block.epoch());
         entries.begin(block);
     }
 
@@ -147,7 +158,7 @@ public final class WorkingState {
 
     /** Writes the block's changes to the register, given what {@link #endEntries} returned. */
     public RegisterChange close(EntryTree tree) {
-        holds.dropSurplus(hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
+        holds.dropSurplus(epoch.capacity(), hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
         for (int member = 0; member < filedEntries.length; member++) {
             if (entries.nextSequence(member) != filedEntries[member]) {
                 filedEntries[member] = entries.nextSequence(member);

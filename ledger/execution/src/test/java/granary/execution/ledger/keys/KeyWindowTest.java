@@ -79,7 +79,8 @@ class KeyWindowTest {
             window.add(LOG, claims.get(claim), 100 + claim * windowMillis / claims.size() / 100 * 100);
         }
 
-        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(KeyWindow.mostBytes(genesis));
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+                .isLessThan(KeyWindow.mostBytes(genesis.timing(), KeyWindow.mostKeys(genesis)));
         assertThat(window.size()).isEqualTo(8L * claims.size());
         assertThat(window.hasAnySince(LOG, claims.getFirst(), 0)).isTrue();
         window.forgetAt(2 * windowMillis);

@@ -1,9 +1,8 @@
 package granary.protocol.follow.serve;
 
-import granary.protocol.genesis.ClientId;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.ChainSegment;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.MeteredDisk;
 import granary.protocol.limit.SharedRate;

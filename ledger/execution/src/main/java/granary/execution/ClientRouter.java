@@ -1,0 +1,55 @@
+package granary.execution;
+
+import granary.execution.chain.LogServer;
+import granary.execution.serve.EarlyWatches;
+import granary.execution.serve.OperatorRequestHandler;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.message.ClientMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage;
+import granary.protocol.port.Monitor;
+import granary.protocol.verify.Fault;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Routes clients' requests to the parts of an executor that answer them. Most are dropped while no ledger is running. */
+record ClientRouter(
+        Monitor monitor,
+        EarlyWatches earlyWatches,
+        OperatorRequestHandler operators,
+        LogServer logServer,
+        Supplier<Optional<Replica>> replica) {
+    void route(ClientId client, Message message) {
+        switch (message) {
+            case ClientMessage.Watch watch when replica.get().isEmpty() -> earlyWatches.hold(client, watch);
+            case ClientMessage.Watch watch ->
+                withReplica(current -> current.clients().watch(client, watch));
+            case ClientMessage.Read read ->
+                withReplica(current -> current.clients().read(client, read));
+            case OperatorMessage.RecordsRequest request ->
+                withReplica(current -> current.clients().records(client, request));
+            case ClientMessage.Lookup lookup ->
+                withReplica(current -> current.clients().lookup(client, lookup));
+            case ClientMessage.RefusalsRequest request ->
+                withReplica(current -> current.clients().refusals(client, request));
+            case ClientMessage.KeyLogRequest request ->
+                withReplica(current -> current.clients().keyLog(client, request));
+            case ClientMessage.IndexRequest request ->
+                withReplica(current -> current.indexServer().ask(client, request));
+            case OperatorMessage.RootsRequest request -> operators.roots(client, request);
+            case OperatorMessage.LastFinalRequest request -> logServer.onLastFinalRequest(client, request);
+            case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
+            default -> monitor.blame(client, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    void disconnected(ClientId client) {
+        earlyWatches.disconnected(client);
+        withReplica(current -> current.clients().disconnected(client));
+    }
+
+    private void withReplica(Consumer<Replica> action) {
+        replica.get().ifPresent(action);
+    }
+}

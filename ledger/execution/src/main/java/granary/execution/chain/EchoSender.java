@@ -1,0 +1,70 @@
+package granary.execution.chain;
+
+import granary.execution.attest.Audience;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Echoes the log's synced tip. Only a seated executor echoes, and never a block of an ended epoch: the opening block has
+ * settled those, and the new committee must not confirm a branch that lost. The echo of the next opening block is also
+ * signed, since a handover needs n − f of those.
+ */
+final class EchoSender {
+    private final Host host;
+    private final BlockLog log;
+    private final NodeIdentity identity;
+    private @Nullable BlockHeader echoed;
+    private boolean signed;
+
+    EchoSender(NodeIdentity identity, Host host, BlockLog log) {
+        this.identity = identity;
+        this.host = host;
+        this.log = log;
+    }
+
+    void onSynced() {
+        BlockHeader tip = log.synced().map(LogState::tip).orElse(null);
+        if (tip == null
+                || !identity.isSeated()
+                || tip.epoch() < identity.epoch().number()) {
+            return;
+        }
+        if (!tip.equals(echoed)) {
+            echoed = tip;
+            signed = false;
+            repeat();
+        }
+        if (!signed && tip.epoch() > identity.epoch().number()) {
+            // A log that has restarted from this block has only its header, until the gap's top is filled.
+            log.proof(tip.height())
+                    .filter(proof -> proof.finalized().equals(tip))
+                    .ifPresent(proof -> {
+                        signed = true;
+                        host.membership().echo(proof.blocks().getLast(), proof.finalization());
+                    });
+        }
+    }
+
+    void repeat() {
+        if (echoed != null) {
+            host.network().sendToAll(Audience.of(identity, host.membership()), new ExecutionMessage.Echoed(echoed));
+        }
+    }
+
+    void repeatTo(Peer executor) {
+        if (echoed != null) {
+            host.network().send(executor, new ExecutionMessage.Echoed(echoed));
+        }
+    }
+
+    /** After a restart of the log, the last echo is of a block that may have left it. */
+    long height() {
+        return echoed != null && echoed.digest().equals(log.recentDigest(echoed.height()))
+                ? echoed.height()
+                : EchoTally.NEVER;
+    }
+}
