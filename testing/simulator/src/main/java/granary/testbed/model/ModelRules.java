@@ -1,5 +1,6 @@
 package granary.testbed.model;
 
+import granary.protocol.genesis.Terms;
 import granary.protocol.keys.Claim;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
@@ -20,9 +21,9 @@ import java.util.stream.Collectors;
 public final class ModelRules {
     private static final int SWEPT_IN_A_BLOCK = 4096;
 
-    private final ModelParameters charter;
+    private ModelParameters charter;
     private final ModelState records;
-    private final ModelClaimRules claims;
+    private ModelClaimRules claims;
     private final Map<UsedId, TransactionKey> usedIds = new HashMap<>();
 
     private record UsedId(long origin, TransactionId id) {}
@@ -33,7 +34,10 @@ public final class ModelRules {
         claims = new ModelClaimRules(charter, records);
     }
 
-    /** The transaction that used up this one's id, which may be itself. */
+    /** The next block opens an epoch with these terms. */
+public void amend(Terms terms) { charter = charter.under(terms); claims = new ModelClaimRules(charter, records); }
+
+/** The transaction that used up this one's id, which may be itself. */
     public Optional<TransactionKey> userOfId(TransactionKey key) {
         return Optional.ofNullable(usedIds.get(new UsedId(key.origin(), key.id())));
     }

@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import java.util.function.Supplier;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
@@ -30,14 +31,14 @@ final class BadPieces {
 
     private record Charge(SimProcess accuser, Principal accused, Fault fault) {}
 
-    private final Verifier verifier;
+    private final Supplier<Verifier> verifier;
     private final long checkMillis;
     private final Map<Hash, BatchHeader> headers = new HashMap<>();
 
     /** A deadline, by the accuser's unpaused time, for each blame that is justified and has not been made. */
     private final Map<Charge, Queue<Long>> deadlinesMillis = new HashMap<>();
 
-    BadPieces(Verifier verifier, long checkMillis) {
+    BadPieces(Supplier<Verifier> verifier, long checkMillis) {
         this.verifier = verifier;
         this.checkMillis = checkMillis;
     }
@@ -51,7 +52,7 @@ final class BadPieces {
         var badPiece = new Charge(receiver, liar, Fault.BAD_PIECE);
         if (message instanceof Forwarded(List<Store> stores)) {
             for (Store store : stores) {
-                if (verifier.storage().header(store.signedHeader()) instanceof Rejected<SignedHeader>(Fault fault)) {
+                if (verifier.get().storage().header(store.signedHeader()) instanceof Rejected<SignedHeader>(Fault fault)) {
                     justify(new Charge(receiver, liar, fault), NO_DEADLINE);
                 }
                 if (isBad(store.signedHeader().header(), store.piece())) {
@@ -94,12 +95,12 @@ final class BadPieces {
     }
 
     private boolean isBad(BatchHeader header, Piece piece) {
-        return !verifier.batches().piece(header, piece).holds();
+        return !verifier.get().batches().piece(header, piece).holds();
     }
 
     private boolean isAnothers(SimProcess receiver, BatchHeader header, Piece piece) {
         return receiver instanceof SimNode holder
                 && piece.index()
-                        != verifier.batches().code().pieceOf(holder.id().index(), header.id());
+                        != verifier.get().batches().code().pieceOf(holder.id().index(), header.id());
     }
 }

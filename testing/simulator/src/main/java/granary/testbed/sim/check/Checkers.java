@@ -39,17 +39,18 @@ public final class Checkers {
         model = new ReferenceExecution(world.genesis(), world.keys().accounts());
         pieces = new KeptPieces(world, ordering.disks, batches, ordered, chain);
         roots = new HonestRoots(chain, model);
-        answers = new RightAnswers(verifier, chain, model, roots);
-        reads = new RightReads(verifier, model, roots);
+        answers = new RightAnswers(world::verifier, chain, model, roots);
+        reads = new RightReads(world::verifier, model, roots);
 
         forks = new NoticedForks(world, chain);
         chain.onFinal(pieces::onFinal);
-        chain.onFinal(block -> model.run(
+        chain.onFinal(block -> block.amendment().ifPresent(enacted -> model.amend(enacted.charter().terms())));
+chain.onFinal(block -> model.run(
                 block.header(),
                 block.batches().stream()
                         .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
-        List.of(pieces, forks, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces))
+        List.of(pieces, forks, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces), new TruthfulCompletion(chain, ordered, pieces))
                 .forEach(world::observe);
     }
 

@@ -1,5 +1,9 @@
 package granary.testbed.sim.check;
 
+import granary.protocol.limit.SharedRate;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.verify.Verdict;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.MemberId;
@@ -40,7 +44,7 @@ final class FairBlame implements Observer {
     public void blamed(SimProcess accuser, Peer accused, Fault fault) {
         if (accuser.isHonest() && !excused.contains(fault)) {
             Violation.unless(
-                    pastLies.explain(accuser, accused, fault) || isFaulty(accused.principal()),
+                    pastLies.explain(accuser, accused, fault) || isFaulty(accuser, accused),
                     () -> accuser + " blames honest " + accused + " for " + fault);
         }
     }
@@ -58,11 +62,12 @@ final class FairBlame implements Observer {
 
     private void checkEvidenceOf(SimNode indexer) {
         for (Evidence evidence : evidenceKeptBy(indexer)) {
-            Violation.unless(
-                    world.keys().verifier().evidence(evidence).holds(), () -> indexer + " keeps false " + evidence);
+            Verdict<Evidence> verdict = world.verifier().evidence(evidence);
+Violation.unless(verdict.holds(), () -> indexer + " keeps false " + evidence);
+Epoch epoch = world.verifier().epochOf(verdict.orThrow());
             Principal accused = evidence.accused();
             Violation.unless(
-                    accused == null || isFaulty(accused) || pastLies.explain(evidence),
+                    accused == null || isFaulty(epoch.keyOf(accused)) || pastLies.explain(evidence),
                     () -> indexer + " keeps evidence against honest " + accused + ": " + evidence);
         }
     }
@@ -78,15 +83,12 @@ final class FairBlame implements Observer {
         }
     }
 
-    /** All of a member's clients have the same key, so the member answers for each of them. */
-    private boolean isFaulty(Principal accused) {
-        return switch (accused) {
-            case NodeId node -> !world.node(node).isHonest();
-            case MemberId(int member) ->
-                world.processes().stream()
-                        .anyMatch(process -> process instanceof SimClient<?> client
-                                && client.member() == member
-                                && !client.isHonest());
-        };
-    }
+private boolean isFaulty(SimProcess accuser, Peer accused) {
+Peer name = SharedRate.payerOf(accused);
+return world.processes().stream().anyMatch(process -> !process.isHonest() && accuser.roster().nameOf(process.key()).equals(name));
 }
+
+/** All of a member's clients have the same key, so the member answers for each of them. */
+private boolean isFaulty(PublicKey key) {
+return world.processes().stream().anyMatch(process -> !process.isHonest() && process.key().equals(key));
+} }

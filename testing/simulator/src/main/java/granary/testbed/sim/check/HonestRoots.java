@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.ClientMessage;
@@ -31,16 +32,21 @@ final class HonestRoots {
     void onHonestMessage(SimProcess from, Message message) {
         switch (message) {
             case ExecutionMessage.Attested(Signed<Attestation> signed)
-            when from.is(NodeId.execution(signed.signer())) -> check(from, signed.statement());
-            case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check(from, signed.statement()));
-            case ClientMessage.Outcomes outcomes -> check(from, outcomes.seal().attestation());
+            when from.is(NodeId.execution(signed.signer())) -> { check(from, signed.statement()); checkEpoch(from, signed.statement()); }
+case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check(from, signed.statement()));
+            case ClientMessage.Outcomes outcomes -> { check(from, outcomes.seal().attestation()); checkEpoch(from, outcomes.seal().attestation()); }
             case ClientMessage.Reply reply -> check(from, reply.seal().attestation());
             case ClientMessage.KeyUses uses -> check(from, uses.head().seal().attestation());
             default -> {}
         }
     }
 
-    void check(SimProcess from, Attestation attestation) {
+    private void checkEpoch(SimProcess from, Attestation attestation) {
+BlockHeader block = chain.header(attestation.height());
+Violation.unless(block.epoch() == from.epoch().number() && !block.isOpening(), () -> from + " vouches for " + block + " in epoch " + from.epoch().number());
+}
+
+void check(SimProcess from, Attestation attestation) {
         chain.onAttested(from, attestation);
         long height = attestation.height();
         Attestation first = attested.putIfAbsent(height, attestation);

@@ -1,5 +1,8 @@
 package granary.testbed.sim.check;
 
+import granary.protocol.genesis.Role;
+import java.util.stream.Stream;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.chain.Block;
@@ -129,8 +132,7 @@ final class KeptPieces implements Observer {
 
     private void checkRecoverable(Hash batch) {
         int needed = world.genesis().piecesNeeded();
-        long found = world.nodes(Layer.STORAGE).stream()
-                .filter(node -> node.isHonest() && holds(node, batch))
+        long found = Stream.concat(world.nodes(Layer.STORAGE).stream(), leavers()).filter(node -> node.isHonest() && holds(node, batch)).map(SimNode::id).distinct()
                 .limit(needed)
                 .count();
         Violation.unless(
@@ -138,7 +140,14 @@ final class KeptPieces implements Observer {
                 () -> "honest disks hold only " + found + " pieces of ordered " + batches.header(batch));
     }
 
-    private boolean matters(Hash batch) {
+    /** The operator of a leaver that says that it has retired may delete its data at any moment. */
+private Stream<SimNode> leavers() {
+Epoch before = world.epoch().at(Math.max(0, world.epoch().number() - 1));
+return before.number() == world.epoch().number() ? Stream.empty() : world.epoch().terms().leaversSince(before.terms()).stream()
+.filter(seat -> seat.layer() == Layer.STORAGE).map(seat -> world.holderOf(before.keyOf(seat))).filter(node -> node.role() != Role.RETIRED);
+}
+
+private boolean matters(Hash batch) {
         return ordered.has(batch)
                 || batches.header(batch).expiryMillis() > chain.tip().timeMillis();
     }

@@ -20,7 +20,7 @@ final class KeptReservations {
     private static final long BLOCK_UNITS = 16_384;
     private static final long BATCH_UNITS = 1_024;
 
-    private final Capacity capacity;
+    private Capacity capacity;
     private final long[] levels;
     private long spare = 1000 * BLOCK_UNITS;
     private long timeMillis;
@@ -41,21 +41,28 @@ final class KeptReservations {
             long weight = Math.max(16, Math.max(batch.work(), (batch.length() + 511) / 512));
             units += weight;
             if (batch.disperser() instanceof MemberId(int member)) {
-                levels[member] -= 1000 * weight;
+                long reserved = Math.clamp(levels[member], 0, 1000 * weight);
+levels[member] -= reserved;
+spare -= 1000 * weight - reserved;
             } else {
                 spare -= 1000 * weight;
             }
         }
-        for (int member = 0; member < levels.length; member++) {
-            spare += Math.min(0, levels[member]);
-            levels[member] = Math.max(0, levels[member]);
-        }
+        
         Violation.unless(
                 units <= BLOCK_UNITS && spare >= 0, () -> "block " + block.height() + " overdraws the reservations");
         Violation.unless(
                 isStatedBy(block.reservations()),
                 () -> "block " + block.height() + " misstates the reservations as " + block.reservations());
-    }
+block.amendment().ifPresent(enacted -> changeTo(enacted.charter().terms().capacity()));
+}
+
+/** What a member has drawn stays drawn, so a bucket that has become shallower may be in debt. */
+private void changeTo(Capacity next) {
+Arrays.setAll(levels, member -> levels[member] - depthOf(member));
+capacity = next;
+Arrays.setAll(levels, member -> levels[member] + depthOf(member));
+}
 
     private void refill(long millis) {
         long before = Arrays.stream(levels).sum();

@@ -20,7 +20,7 @@ final class NoDataToOrderers implements Observer {
         if (from.isHonest() && carriesTransactions(message)) {
             for (Peer peer : to) {
                 Violation.unless(
-                        !(peer instanceof NodeId node && node.layer() == Layer.ORDERING),
+                        !(peer.principal() instanceof NodeId node && node.layer() == Layer.ORDERING),
                         () -> from + " sent transaction bytes to " + peer + " in " + message);
             }
         }

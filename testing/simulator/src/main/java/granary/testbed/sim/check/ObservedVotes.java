@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import granary.testbed.sim.SimWorld;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -24,15 +25,13 @@ import java.util.stream.Stream;
 
 /** Every validly signed vote that has left any process, alone or inside a certificate. Each is passed on once. */
 final class ObservedVotes implements Observer {
-    private final OrderingVerifier verifier;
-    private final int quorum;
+    private final SimWorld world;
     private final Map<Vote, BitSet> voters = new HashMap<>();
     private final List<BiConsumer<SimProcess, Signed<Vote>>> voteListeners = new ArrayList<>();
     private final List<Consumer<Vote>> quorumListeners = new ArrayList<>();
 
-    ObservedVotes(Verifier verifier) {
-        this.verifier = verifier.ordering();
-        this.quorum = verifier.genesis().ordering().quorum();
+    ObservedVotes(SimWorld world) { this.world = world;
+        
     }
 
     /** The listener also learns which process first sent the vote. */
@@ -76,12 +75,13 @@ final class ObservedVotes implements Observer {
 
     private void see(SimProcess from, Signed<Vote> vote) {
         BitSet known = voters.computeIfAbsent(vote.statement(), _ -> new BitSet());
-        if (known.get(vote.signer()) || !verifier.vote(vote).holds()) {
+        long epoch = vote.statement().epoch();
+if (known.get(vote.signer()) || !world.epoch().knows(epoch) || !world.verifier().at(epoch).ordering().vote(vote).holds()) {
             return;
         }
         known.set(vote.signer());
         voteListeners.forEach(listener -> listener.accept(from, vote));
-        if (known.cardinality() == quorum) {
+        if (known.cardinality() == world.epoch().at(epoch).ordering().quorum()) {
             quorumListeners.forEach(listener -> listener.accept(vote.statement()));
         }
     }

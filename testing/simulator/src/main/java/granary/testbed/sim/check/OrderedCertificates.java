@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import granary.testbed.sim.SimWorld;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
@@ -14,16 +15,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A final block has a valid availability certificate, and names each batch within its lifetime, and none for a second time. */
+/** A final block has a valid availability certificate, and names each batch within its epoch and lifetime, and none for a second time. */
 final class OrderedCertificates {
-    private final StorageVerifier verifier;
+    private final SimWorld world;
     private final int quorum;
     private final Map<Hash, Long> orderedAtHeight = new LinkedHashMap<>();
 
-    OrderedCertificates(Verifier verifier) {
-        this.verifier = verifier.storage();
+    OrderedCertificates(SimWorld world) { this.world = world;
         // Counted here too, so that a mistake in the verifier's own threshold cannot hide itself.
-        int nodes = verifier.genesis().storage().size();
+        int nodes = world.genesis().storage().size();
         this.quorum = nodes - nodes / 3;
     }
 
@@ -47,14 +47,15 @@ final class OrderedCertificates {
         AvailabilityCertificate certificate = block.certificate();
         Map<Hash, Set<Integer>> holders = holdersIn(certificate);
         Violation.unless(
-                verifier.certificate(certificate).holds(),
+                block.header().isOpening() ? block.isEmpty() : world.verifier().at(block.header().epoch()).storage().certificate(certificate).holds(),
                 () -> "block " + block.height() + " is without a valid certificate");
         for (BatchHeader batch : block.batches()) {
             String named = "block " + block.height() + " names " + batch;
             Violation.unless(
                     holders.getOrDefault(batch.id(), Set.of()).size() >= quorum,
                     () -> named + " without a valid certificate");
-            Violation.unless(batch.mayBeOrderedAt(block.header().timeMillis()), () -> named + " outside its lifetime");
+            Violation.unless(batch.epochNumber() == block.header().epoch(), () -> named + ", which is of another epoch");
+Violation.unless(batch.mayBeOrderedAt(block.header().timeMillis()), () -> named + " outside its lifetime");
             Violation.unless(orderedAtHeight.put(batch.id(), block.height()) == null, () -> named + " again");
         }
     }

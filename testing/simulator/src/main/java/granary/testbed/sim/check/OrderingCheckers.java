@@ -30,13 +30,13 @@ public final class OrderingCheckers {
     }
 
     OrderingCheckers(SimWorld world, Set<Excuse> excuses) {
-        votes = new ObservedVotes(world.keys().verifier());
+        votes = new ObservedVotes(world);
         chain = new OneChain(world.genesis());
-        ordered = new OrderedCertificates(world.keys().verifier());
+        ordered = new OrderedCertificates(world);
         genesis = world.genesis();
         reservations = new KeptReservations(genesis);
         honestVotes = new HonestVotes(world, disks, chain);
-        var pastLies = new PastLies(world.keys().verifier());
+        var pastLies = new PastLies(world::verifier);
         var blame = new FairBlame(world, pastLies, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
 
         votes.onVote(honestVotes::onVote);

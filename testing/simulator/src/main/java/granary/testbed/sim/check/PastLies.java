@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import java.util.function.Supplier;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Peer;
@@ -47,7 +48,7 @@ final class PastLies implements Observer {
     private final Set<Principal> lyingDispersers = new HashSet<>();
     private final BadPieces badPieces;
 
-    PastLies(Verifier verifier) {
+    PastLies(Supplier<Verifier> verifier) {
         badPieces = new BadPieces(verifier, CHECK_MILLIS);
     }
 

@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import granary.protocol.genesis.Terms;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
@@ -80,7 +81,9 @@ public final class ReferenceExecution {
         return roots.leaves(range, height);
     }
 
-    public void run(BlockHeader block, List<Transaction> transactions) {
+    void amend(Terms terms) { rules.amend(terms); }
+
+public void run(BlockHeader block, List<Transaction> transactions) {
         var moment = new ModelBlockTime(block.height(), block.timeMillis());
         rules.sweep(moment);
         var results = new ArrayList<Hash>();

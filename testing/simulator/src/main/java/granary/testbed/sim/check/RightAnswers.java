@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import java.util.function.Supplier;
 import granary.client.answer.Answer;
 import granary.client.answer.RangeReading;
 import granary.protocol.genesis.Signed;
@@ -24,12 +25,12 @@ import java.util.Optional;
  * and each id once, and never changes its past, this is also exactly-once, and that nothing saved is lost or moved.
  */
 public final class RightAnswers {
-    private final Verifier verifier;
+    private final Supplier<Verifier> verifier;
     private final OneChain chain;
     private final ReferenceExecution model;
     private final HonestRoots roots;
 
-    RightAnswers(Verifier verifier, OneChain chain, ReferenceExecution model, HonestRoots roots) {
+    RightAnswers(Supplier<Verifier> verifier, OneChain chain, ReferenceExecution model, HonestRoots roots) {
         this.verifier = verifier;
         this.chain = chain;
         this.model = model;
@@ -81,7 +82,7 @@ public final class RightAnswers {
     private void checkSaved(SimProcess client, TransactionKey asked, Answer.Saved saved) {
         Receipt receipt = saved.receipt();
         Violation.unless(
-                verifier.outcomes().outcome(asked, saved.proof()).holds(),
+                verifier.get().outcomes().outcome(asked, saved.proof()).holds(),
                 () -> client + " accepted a receipt that proves nothing");
         roots.check(client, receipt.seal().attestation());
         var place = new ReferenceExecution.Place(receipt.outcome(), receipt.height(), receipt.position());
@@ -109,7 +110,7 @@ public final class RightAnswers {
     private boolean canNeverRun(TransactionKey key) {
         return model.placeOf(key).isEmpty()
                 && chain.tip().timeMillis()
-                        >= key.id().closesMillis(verifier.genesis().timing());
+                        >= key.id().closesMillis(verifier.get().genesis().timing());
     }
 
     private static <T> void checkSame(SimProcess speaker, long height, List<T> told, List<T> right) {

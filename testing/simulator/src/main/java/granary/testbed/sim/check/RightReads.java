@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import java.util.function.Supplier;
 import granary.client.answer.KeyLogReading;
 import granary.client.answer.RecordReading;
 import granary.protocol.keys.log.KeyUse;
@@ -18,14 +19,14 @@ import java.util.List;
 
 /** Accounts, records, feeds and statements, as a client concludes them, are the model's at a height it has not passed. */
 public final class RightReads {
-    private final Verifier verifier;
+    private final Supplier<Verifier> verifier;
     private final ModelState records;
     private final HonestRoots roots;
 
     /** The floor is the highest height that the client had seen, saved or read, when it asked. */
     public record Reader(SimProcess client, long floorHeight) {}
 
-    RightReads(Verifier verifier, ReferenceExecution model, HonestRoots roots) {
+    RightReads(Supplier<Verifier> verifier, ReferenceExecution model, HonestRoots roots) {
         this.verifier = verifier;
         this.records = model.records();
         this.roots = roots;
@@ -58,7 +59,7 @@ public final class RightReads {
                 page.entries(),
                 all.stream().skip(cursor).limit(FeedPage.FULL).toList());
         same(reader, what, page.hasMore(), cursor + FeedPage.FULL < all.size());
-        same(reader, what + " as proven", verifier.statements().feed(page).holds(), true);
+        same(reader, what + " as proven", verifier.get().statements().feed(page).holds(), true);
     }
 
     public void checkKeyLog(Reader reader, RecordKey.OfKeyLog log, long from, KeyLogReading reading) {
@@ -90,7 +91,7 @@ public final class RightReads {
         same(
                 reader,
                 what + " as proven",
-                verifier.statements().statement(statement).holds(),
+                verifier.get().statements().statement(statement).holds(),
                 true);
     }
 

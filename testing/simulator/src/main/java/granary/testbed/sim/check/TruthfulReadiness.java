@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import granary.protocol.genesis.Epoch;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Layer;
@@ -33,7 +34,7 @@ final class TruthfulReadiness implements Observer {
     private final Set<SimNode> wiped = new HashSet<>();
 
     /** The height of each orderer when a node started, or zero for one that might since have told it less. */
-    private record Start(long[] ordererHeights) {}
+    private record Start(Epoch epoch, Epoch ownEpoch, long[] ordererHeights) {}
 
     TruthfulReadiness(SimWorld world, OneChain chain, KeptPieces pieces) {
         this.world = world;
@@ -54,11 +55,11 @@ final class TruthfulReadiness implements Observer {
     @Override
     public void started(SimProcess process) {
         if (process instanceof SimNode node) {
-            var heights = new long[world.genesis().ordering().size()];
+            var heights = new long[world.epoch().ordering().size()];
             for (SimNode orderer : world.nodes(Layer.ORDERING)) {
                 heights[orderer.id().index()] = orderer.equals(node) ? 0 : orderer.height();
             }
-            notYetReady.put(node, new Start(heights));
+            notYetReady.put(node, new Start(world.epoch(), node.epoch(), heights));
         }
     }
 
@@ -84,13 +85,15 @@ final class TruthfulReadiness implements Observer {
     }
 
     private void check(SimNode node, Start start) {
-        long heardOf = leastThatAQuorumShows(start);
+        // A node that starts beside a boundary may have asked either committee.
+boolean inOneEpoch = start.epoch().number() == world.epoch().number() && start.ownEpoch().number() == world.epoch().number();
+long heardOf = Math.max(start.ownEpoch().start().height(), inOneEpoch ? leastThatAQuorumShows(start) : 0);
         Violation.unless(
                 node.height() >= heardOf,
                 () -> node + " is ready at height " + node.height() + ", yet the tip was " + heardOf
                         + " when it started");
         if (wiped.remove(node) && node.isIn(Layer.ORDERING) && !node.disk().hasRot()) {
-            checkHoldsChain(node, heardOf);
+            checkHoldsChain(chain, node, heardOf);
         }
         if (node.isIn(Layer.STORAGE) && !node.disk().hasRot()) {
             checkHoldsPromises(node);
@@ -104,10 +107,10 @@ final class TruthfulReadiness implements Observer {
                 .filter(orderer -> !orderer.isHonest())
                 .forEach(orderer -> heights[orderer.id().index()] = 0);
         Arrays.sort(heights);
-        return heights[world.genesis().ordering().quorum() - 1];
+        return heights[world.epoch().ordering().quorum() - 1];
     }
 
-    private void checkHoldsChain(SimNode orderer, long throughHeight) {
+    static void checkHoldsChain(OneChain chain, SimNode orderer, long throughHeight) {
         List<Disk.Entry> entries = orderer.disk().copy().entries();
         int from = 0;
         for (long height = 1; height <= throughHeight; height++) {
