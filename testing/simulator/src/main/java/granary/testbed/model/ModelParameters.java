@@ -1,10 +1,10 @@
 package granary.testbed.model;
 
-import granary.protocol.genesis.Terms;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.genesis.Terms;
 import java.util.List;
 
 /** All that the rules need of a charter. */
@@ -19,9 +19,15 @@ public record ModelParameters(
     }
 
     /** Returns the parameters from a charter's opening block on. The timing is that of genesis for ever. */
-ModelParameters under(Terms terms) { return new ModelParameters(terms.members().stream().map(Member::clientKey).toList(), terms.capacity().limits(), idSkewMillis, idWindowMillis); }
+    ModelParameters under(Terms terms) {
+        return new ModelParameters(
+                terms.members().stream().map(Member::clientKey).toList(),
+                terms.capacity().limits(),
+                idSkewMillis,
+                idWindowMillis);
+    }
 
-int members() {
+    int members() {
         return memberKeys.size();
     }
 }

@@ -35,9 +35,12 @@ public final class ModelRules {
     }
 
     /** The next block opens an epoch with these terms. */
-public void amend(Terms terms) { charter = charter.under(terms); claims = new ModelClaimRules(charter, records); }
+    public void amend(Terms terms) {
+        charter = charter.under(terms);
+        claims = new ModelClaimRules(charter, records);
+    }
 
-/** The transaction that used up this one's id, which may be itself. */
+    /** The transaction that used up this one's id, which may be itself. */
     public Optional<TransactionKey> userOfId(TransactionKey key) {
         return Optional.ofNullable(usedIds.get(new UsedId(key.origin(), key.id())));
     }

@@ -1,6 +1,5 @@
 package granary.testbed.sim.check;
 
-import java.util.function.Supplier;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Supplier;
 
 /**
  * Counts the bad pieces that each process, in its present life, has received from each liar. Each justifies one blame.
@@ -52,7 +52,8 @@ final class BadPieces {
         var badPiece = new Charge(receiver, liar, Fault.BAD_PIECE);
         if (message instanceof Forwarded(List<Store> stores)) {
             for (Store store : stores) {
-                if (verifier.get().storage().header(store.signedHeader()) instanceof Rejected<SignedHeader>(Fault fault)) {
+                if (verifier.get().storage().header(store.signedHeader())
+                        instanceof Rejected<SignedHeader>(Fault fault)) {
                     justify(new Charge(receiver, liar, fault), NO_DEADLINE);
                 }
                 if (isBad(store.signedHeader().header(), store.piece())) {

@@ -44,13 +44,20 @@ public final class Checkers {
 
         forks = new NoticedForks(world, chain);
         chain.onFinal(pieces::onFinal);
-        chain.onFinal(block -> block.amendment().ifPresent(enacted -> model.amend(enacted.charter().terms())));
-chain.onFinal(block -> model.run(
+        chain.onFinal(block -> block.amendment()
+                .ifPresent(enacted -> model.amend(enacted.charter().terms())));
+        chain.onFinal(block -> model.run(
                 block.header(),
                 block.batches().stream()
                         .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
-        List.of(pieces, forks, new HonestWords(), new NoDataToOrderers(), new TruthfulReadiness(world, chain, pieces), new TruthfulCompletion(chain, ordered, pieces))
+        List.of(
+                        pieces,
+                        forks,
+                        new HonestWords(),
+                        new NoDataToOrderers(),
+                        new TruthfulReadiness(world, chain, pieces),
+                        new TruthfulCompletion(chain, ordered, pieces))
                 .forEach(world::observe);
     }
 

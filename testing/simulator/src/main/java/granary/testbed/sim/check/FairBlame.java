@@ -1,20 +1,17 @@
 package granary.testbed.sim.check;
 
-import granary.protocol.limit.SharedRate;
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.verify.Verdict;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
-import granary.protocol.genesis.MemberId;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.Verdict;
 import granary.testbed.sim.Observer;
-import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
@@ -63,8 +60,8 @@ final class FairBlame implements Observer {
     private void checkEvidenceOf(SimNode indexer) {
         for (Evidence evidence : evidenceKeptBy(indexer)) {
             Verdict<Evidence> verdict = world.verifier().evidence(evidence);
-Violation.unless(verdict.holds(), () -> indexer + " keeps false " + evidence);
-Epoch epoch = world.verifier().epochOf(verdict.orThrow());
+            Violation.unless(verdict.holds(), () -> indexer + " keeps false " + evidence);
+            Epoch epoch = world.verifier().epochOf(verdict.orThrow());
             Principal accused = evidence.accused();
             Violation.unless(
                     accused == null || isFaulty(epoch.keyOf(accused)) || pastLies.explain(evidence),
@@ -83,12 +80,16 @@ Epoch epoch = world.verifier().epochOf(verdict.orThrow());
         }
     }
 
-private boolean isFaulty(SimProcess accuser, Peer accused) {
-Peer name = SharedRate.payerOf(accused);
-return world.processes().stream().anyMatch(process -> !process.isHonest() && accuser.roster().nameOf(process.key()).equals(name));
-}
+    private boolean isFaulty(SimProcess accuser, Peer accused) {
+        Peer name = SharedRate.payerOf(accused);
+        return world.processes().stream()
+                .anyMatch(process -> !process.isHonest()
+                        && accuser.roster().nameOf(process.key()).equals(name));
+    }
 
-/** All of a member's clients have the same key, so the member answers for each of them. */
-private boolean isFaulty(PublicKey key) {
-return world.processes().stream().anyMatch(process -> !process.isHonest() && process.key().equals(key));
-} }
+    /** All of a member's clients have the same key, so the member answers for each of them. */
+    private boolean isFaulty(PublicKey key) {
+        return world.processes().stream()
+                .anyMatch(process -> !process.isHonest() && process.key().equals(key));
+    }
+}

@@ -32,9 +32,15 @@ final class HonestRoots {
     void onHonestMessage(SimProcess from, Message message) {
         switch (message) {
             case ExecutionMessage.Attested(Signed<Attestation> signed)
-            when from.is(NodeId.execution(signed.signer())) -> { check(from, signed.statement()); checkEpoch(from, signed.statement()); }
-case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check(from, signed.statement()));
-            case ClientMessage.Outcomes outcomes -> { check(from, outcomes.seal().attestation()); checkEpoch(from, outcomes.seal().attestation()); }
+            when from.is(NodeId.execution(signed.signer())) -> {
+                check(from, signed.statement());
+                checkEpoch(from, signed.statement());
+            }
+            case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check(from, signed.statement()));
+            case ClientMessage.Outcomes outcomes -> {
+                check(from, outcomes.seal().attestation());
+                checkEpoch(from, outcomes.seal().attestation());
+            }
             case ClientMessage.Reply reply -> check(from, reply.seal().attestation());
             case ClientMessage.KeyUses uses -> check(from, uses.head().seal().attestation());
             default -> {}
@@ -42,11 +48,14 @@ case OperatorMessage.Roots roots -> roots.attestations().forEach(signed -> check
     }
 
     private void checkEpoch(SimProcess from, Attestation attestation) {
-BlockHeader block = chain.header(attestation.height());
-Violation.unless(block.epoch() == from.epoch().number() && !block.isOpening(), () -> from + " vouches for " + block + " in epoch " + from.epoch().number());
-}
+        BlockHeader block = chain.header(attestation.height());
+        Violation.unless(
+                block.epoch() == from.epoch().number() && !block.isOpening(),
+                () -> from + " vouches for " + block + " in epoch "
+                        + from.epoch().number());
+    }
 
-void check(SimProcess from, Attestation attestation) {
+    void check(SimProcess from, Attestation attestation) {
         chain.onAttested(from, attestation);
         long height = attestation.height();
         Attestation first = attested.putIfAbsent(height, attestation);

@@ -50,7 +50,8 @@ final class HonestVotes {
     }
 
     void onVote(SimProcess firstSender, Signed<Vote> signed) {
-        SimNode voter = world.holderOf(world.epoch().at(signed.statement().epoch()).keyOf(NodeId.ordering(signed.signer())));
+        SimNode voter =
+                world.holderOf(world.epoch().at(signed.statement().epoch()).keyOf(NodeId.ordering(signed.signer())));
         if (!voter.isHonest()) {
             return;
         }

@@ -1,14 +1,13 @@
 package granary.testbed.sim.check;
 
-import granary.protocol.genesis.Role;
-import java.util.stream.Stream;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Writes;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +132,10 @@ final class KeptPieces implements Observer {
 
     private void checkRecoverable(Hash batch) {
         int needed = world.genesis().piecesNeeded();
-        long found = Stream.concat(world.nodes(Layer.STORAGE).stream(), leavers()).filter(node -> node.isHonest() && holds(node, batch)).map(SimNode::id).distinct()
+        long found = Stream.concat(world.nodes(Layer.STORAGE).stream(), leavers())
+                .filter(node -> node.isHonest() && holds(node, batch))
+                .map(SimNode::id)
+                .distinct()
                 .limit(needed)
                 .count();
         Violation.unless(
@@ -141,13 +144,17 @@ final class KeptPieces implements Observer {
     }
 
     /** The operator of a leaver that says that it has retired may delete its data at any moment. */
-private Stream<SimNode> leavers() {
-Epoch before = world.epoch().at(Math.max(0, world.epoch().number() - 1));
-return before.number() == world.epoch().number() ? Stream.empty() : world.epoch().terms().leaversSince(before.terms()).stream()
-.filter(seat -> seat.layer() == Layer.STORAGE).map(seat -> world.holderOf(before.keyOf(seat))).filter(node -> node.role() != Role.RETIRED);
-}
+    private Stream<SimNode> leavers() {
+        Epoch before = world.epoch().at(Math.max(0, world.epoch().number() - 1));
+        return before.number() == world.epoch().number()
+                ? Stream.empty()
+                : world.epoch().terms().leaversSince(before.terms()).stream()
+                        .filter(seat -> seat.layer() == Layer.STORAGE)
+                        .map(seat -> world.holderOf(before.keyOf(seat)))
+                        .filter(node -> node.role() != Role.RETIRED);
+    }
 
-private boolean matters(Hash batch) {
+    private boolean matters(Hash batch) {
         return ordered.has(batch)
                 || batches.header(batch).expiryMillis() > chain.tip().timeMillis();
     }

@@ -42,27 +42,28 @@ final class KeptReservations {
             units += weight;
             if (batch.disperser() instanceof MemberId(int member)) {
                 long reserved = Math.clamp(levels[member], 0, 1000 * weight);
-levels[member] -= reserved;
-spare -= 1000 * weight - reserved;
+                levels[member] -= reserved;
+                spare -= 1000 * weight - reserved;
             } else {
                 spare -= 1000 * weight;
             }
         }
-        
+
         Violation.unless(
                 units <= BLOCK_UNITS && spare >= 0, () -> "block " + block.height() + " overdraws the reservations");
         Violation.unless(
                 isStatedBy(block.reservations()),
                 () -> "block " + block.height() + " misstates the reservations as " + block.reservations());
-block.amendment().ifPresent(enacted -> changeTo(enacted.charter().terms().capacity()));
-}
+        block.amendment()
+                .ifPresent(enacted -> changeTo(enacted.charter().terms().capacity()));
+    }
 
-/** What a member has drawn stays drawn, so a bucket that has become shallower may be in debt. */
-private void changeTo(Capacity next) {
-Arrays.setAll(levels, member -> levels[member] - depthOf(member));
-capacity = next;
-Arrays.setAll(levels, member -> levels[member] + depthOf(member));
-}
+    /** What a member has drawn stays drawn, so a bucket that has become shallower may be in debt. */
+    private void changeTo(Capacity next) {
+        Arrays.setAll(levels, member -> levels[member] - depthOf(member));
+        capacity = next;
+        Arrays.setAll(levels, member -> levels[member] + depthOf(member));
+    }
 
     private void refill(long millis) {
         long before = Arrays.stream(levels).sum();

@@ -1,6 +1,5 @@
 package granary.testbed.sim.check;
 
-import granary.testbed.sim.SimWorld;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -9,10 +8,9 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.OrderingMessage;
-import granary.protocol.verify.OrderingVerifier;
-import granary.protocol.verify.Verifier;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.SimWorld;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -30,8 +28,8 @@ final class ObservedVotes implements Observer {
     private final List<BiConsumer<SimProcess, Signed<Vote>>> voteListeners = new ArrayList<>();
     private final List<Consumer<Vote>> quorumListeners = new ArrayList<>();
 
-    ObservedVotes(SimWorld world) { this.world = world;
-        
+    ObservedVotes(SimWorld world) {
+        this.world = world;
     }
 
     /** The listener also learns which process first sent the vote. */
@@ -76,7 +74,9 @@ final class ObservedVotes implements Observer {
     private void see(SimProcess from, Signed<Vote> vote) {
         BitSet known = voters.computeIfAbsent(vote.statement(), _ -> new BitSet());
         long epoch = vote.statement().epoch();
-if (known.get(vote.signer()) || !world.epoch().knows(epoch) || !world.verifier().at(epoch).ordering().vote(vote).holds()) {
+        if (known.get(vote.signer())
+                || !world.epoch().knows(epoch)
+                || !world.verifier().at(epoch).ordering().vote(vote).holds()) {
             return;
         }
         known.set(vote.signer());

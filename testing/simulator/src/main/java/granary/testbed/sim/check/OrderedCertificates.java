@@ -1,12 +1,10 @@
 package granary.testbed.sim.check;
 
-import granary.testbed.sim.SimWorld;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
-import granary.protocol.verify.StorageVerifier;
-import granary.protocol.verify.Verifier;
+import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +19,8 @@ final class OrderedCertificates {
     private final int quorum;
     private final Map<Hash, Long> orderedAtHeight = new LinkedHashMap<>();
 
-    OrderedCertificates(SimWorld world) { this.world = world;
+    OrderedCertificates(SimWorld world) {
+        this.world = world;
         // Counted here too, so that a mistake in the verifier's own threshold cannot hide itself.
         int nodes = world.genesis().storage().size();
         this.quorum = nodes - nodes / 3;
@@ -47,15 +46,22 @@ final class OrderedCertificates {
         AvailabilityCertificate certificate = block.certificate();
         Map<Hash, Set<Integer>> holders = holdersIn(certificate);
         Violation.unless(
-                block.header().isOpening() ? block.isEmpty() : world.verifier().at(block.header().epoch()).storage().certificate(certificate).holds(),
+                block.header().isOpening()
+                        ? block.isEmpty()
+                        : world.verifier()
+                                .at(block.header().epoch())
+                                .storage()
+                                .certificate(certificate)
+                                .holds(),
                 () -> "block " + block.height() + " is without a valid certificate");
         for (BatchHeader batch : block.batches()) {
             String named = "block " + block.height() + " names " + batch;
             Violation.unless(
                     holders.getOrDefault(batch.id(), Set.of()).size() >= quorum,
                     () -> named + " without a valid certificate");
-            Violation.unless(batch.epochNumber() == block.header().epoch(), () -> named + ", which is of another epoch");
-Violation.unless(batch.mayBeOrderedAt(block.header().timeMillis()), () -> named + " outside its lifetime");
+            Violation.unless(
+                    batch.epochNumber() == block.header().epoch(), () -> named + ", which is of another epoch");
+            Violation.unless(batch.mayBeOrderedAt(block.header().timeMillis()), () -> named + " outside its lifetime");
             Violation.unless(orderedAtHeight.put(batch.id(), block.height()) == null, () -> named + " again");
         }
     }

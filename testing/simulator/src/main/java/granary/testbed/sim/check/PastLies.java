@@ -1,6 +1,5 @@
 package granary.testbed.sim.check;
 
-import java.util.function.Supplier;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Peer;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Remembers what nodes sent while they were faulty, which is all that may be held against one that has been reclaimed.

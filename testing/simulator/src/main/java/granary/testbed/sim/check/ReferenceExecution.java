@@ -1,10 +1,10 @@
 package granary.testbed.sim.check;
 
-import granary.protocol.genesis.Terms;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Terms;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.register.RegisterLeaf;
@@ -81,9 +81,11 @@ public final class ReferenceExecution {
         return roots.leaves(range, height);
     }
 
-    void amend(Terms terms) { rules.amend(terms); }
+    void amend(Terms terms) {
+        rules.amend(terms);
+    }
 
-public void run(BlockHeader block, List<Transaction> transactions) {
+    public void run(BlockHeader block, List<Transaction> transactions) {
         var moment = new ModelBlockTime(block.height(), block.timeMillis());
         rules.sweep(moment);
         var results = new ArrayList<Hash>();

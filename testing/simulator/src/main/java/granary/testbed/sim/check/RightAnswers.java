@@ -1,6 +1,5 @@
 package granary.testbed.sim.check;
 
-import java.util.function.Supplier;
 import granary.client.answer.Answer;
 import granary.client.answer.RangeReading;
 import granary.protocol.genesis.Signed;
@@ -19,6 +18,7 @@ import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * What a client concludes, and what an honest executor tells it, is what the model says. Since the model runs each body

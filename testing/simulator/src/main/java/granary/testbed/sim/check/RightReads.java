@@ -1,6 +1,5 @@
 package granary.testbed.sim.check;
 
-import java.util.function.Supplier;
 import granary.client.answer.KeyLogReading;
 import granary.client.answer.RecordReading;
 import granary.protocol.keys.log.KeyUse;
@@ -16,6 +15,7 @@ import granary.testbed.model.ModelState;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Accounts, records, feeds and statements, as a client concludes them, are the model's at a height it has not passed. */
 public final class RightReads {

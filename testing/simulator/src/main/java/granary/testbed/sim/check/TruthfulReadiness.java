@@ -1,8 +1,8 @@
 package granary.testbed.sim.check;
 
-import granary.protocol.genesis.Epoch;
 import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Disk;
 import granary.testbed.sim.Observer;
@@ -86,8 +86,9 @@ final class TruthfulReadiness implements Observer {
 
     private void check(SimNode node, Start start) {
         // A node that starts beside a boundary may have asked either committee.
-boolean inOneEpoch = start.epoch().number() == world.epoch().number() && start.ownEpoch().number() == world.epoch().number();
-long heardOf = Math.max(start.ownEpoch().start().height(), inOneEpoch ? leastThatAQuorumShows(start) : 0);
+        boolean inOneEpoch = start.epoch().number() == world.epoch().number()
+                && start.ownEpoch().number() == world.epoch().number();
+        long heardOf = Math.max(start.ownEpoch().start().height(), inOneEpoch ? leastThatAQuorumShows(start) : 0);
         Violation.unless(
                 node.height() >= heardOf,
                 () -> node + " is ready at height " + node.height() + ", yet the tip was " + heardOf

@@ -5,6 +5,8 @@ import granary.client.answer.RangeReading;
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.ordering.OrderingNode;
+import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.register.LeafRange;
@@ -14,6 +16,7 @@ import granary.storage.StorageNode;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.NodeFactory;
+import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimWorld;
@@ -40,6 +43,7 @@ public final class Simulation {
     public static final long TIMEOUT_MILLIS = 120_000;
 
     private final SimWorld world;
+    private final ExecutionTuning tuning;
     private final Checkers checkers;
     private final List<CheckedClient> clients;
 
@@ -49,6 +53,7 @@ public final class Simulation {
     }
 
     public Simulation(long seed, TestGenesis keys, ExecutionTuning tuning) {
+        this.tuning = tuning;
         world = new SimWorld(seed, keys);
         world.genesis().nodes().forEach(node -> world.create(node, honestProgram(keys, node.layer(), tuning)));
         checkers = new Checkers(world);
@@ -106,7 +111,7 @@ public final class Simulation {
 
     /** One of the storage nodes that disperse for members. The first is that of member 0. */
     public SimNode disperser(int rank) {
-        return world.node(world.genesis().dispersers().get(rank));
+        return world.node(world.epoch().dispersers().get(rank));
     }
 
     /** The leader of the highest view that any orderer is in. */
@@ -118,12 +123,25 @@ public final class Simulation {
         List<SimNode> ordering = world.nodes(Layer.ORDERING);
         SimNode furthest = Collections.max(
                 ordering, Comparator.comparingLong(node -> node.monitor().metric("view")));
-        return ordering.get((int) furthest.monitor().metric("leader"));
+        // The seat may be vacant, or one of an epoch that has just ended.
+        return ordering.stream()
+                .filter(node -> node.id().index() == furthest.monitor().metric("leader"))
+                .findFirst()
+                .orElse(furthest);
     }
 
     /** The storage nodes that certified the batch in which the transaction ran. */
     public Stream<SimNode> signersOf(Answer.Saved saved) {
-        return checkers.batchOf(saved.receipt()).holders().stream().map(holder -> world.node(NodeId.storage(holder)));
+        CertifiedBatch batch = checkers.batchOf(saved.receipt());
+        Epoch epoch = world.epoch().at(batch.header().epochNumber());
+        return batch.holders().stream().map(holder -> world.holderOf(epoch.keyOf(NodeId.storage(holder))));
+    }
+
+    /** Drafts an amendment that gives each of these seats to an honest newcomer. */
+    public SimAmendment replacing(Collection<NodeId> seats) {
+        var amendment = new SimAmendment(world);
+        seats.forEach(seat -> amendment.replace(seat, honestProgram(world.keys(), seat.layer(), tuning)));
+        return amendment;
     }
 
     /** A signed transfer with a new id. */

@@ -1,0 +1,134 @@
+package granary.testbed.sim.epochs;
+
+import static granary.testbed.sim.epochs.Boundaries.deleteLeavers;
+import static granary.testbed.sim.epochs.Boundaries.replayFromGenesis;
+import static granary.testbed.sim.epochs.Boundaries.running;
+import static granary.testbed.sim.epochs.Boundaries.total;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.client.answer.Answer;
+import granary.protocol.batch.Piece;
+import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.message.StorageMessage;
+import granary.storage.StorageNode;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.SimAmendment;
+import granary.testbed.sim.SimNetwork;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.Slow;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A storage seat's pieces pass from its leaver to its newcomer, and no batch is lost on the way. */
+class PieceHandoverTest {
+    private static final NodeId SEAT = NodeId.storage(3);
+
+    @Test
+    void aNewcomerCopiesItsPiecesAndOwesNone() {
+        Simulation ledger = running(1, NetworkSize.SMALL);
+
+        SimAmendment amendment = ledger.replacing(List.of(SEAT)).enact();
+        deleteLeavers(ledger, amendment);
+
+        List<SimNode> newcomer = amendment.newcomers();
+        assertThat(total(newcomer, "pieces_copied")).isPositive().isEqualTo(total(newcomer, "pieces_repaired"));
+        assertThat(total(newcomer, "losses")).as("only its empty disk").isEqualTo(1);
+    }
+
+    @Test
+    void aNewcomerRebuildsWhatADeadHolderHad() {
+        Simulation ledger = running(2, NetworkSize.SMALL);
+        ledger.world().node(SEAT).crash();
+
+        SimNode newcomer = ledger.replacing(List.of(SEAT)).enact().newcomers().getFirst();
+        ledger.awaitReady();
+
+        assertThat(newcomer.machine(StorageNode.class).isComplete()).isTrue();
+        assertThat(newcomer.monitor().metric("pieces_copied")).isZero();
+        assertThat(newcomer.monitor().metric("pieces_repaired")).isPositive();
+    }
+
+    @Test
+    void aNewcomerKeepsNoFalsePieceOfItsPredecessor() {
+        Simulation ledger = running(3, NetworkSize.SMALL);
+        SimNode liar = ledger.world().node(SEAT);
+        liar.markFaulty();
+        ledger.world()
+                .links()
+                .rewrite(sent -> sent.from().equals(liar)
+                                && sent.message() instanceof StorageMessage.Pieces(var batch, var pieces)
+                        ? new StorageMessage.Pieces(
+                                batch,
+                                pieces.stream()
+                                        .map(PieceHandoverTest::falsified)
+                                        .toList())
+                        : sent.message());
+
+        SimNode newcomer = ledger.replacing(List.of(SEAT)).enact().newcomers().getFirst();
+        ledger.awaitReady();
+
+        assertThat(newcomer.machine(StorageNode.class).isComplete()).isTrue();
+        assertThat(newcomer.monitor().metric("pieces_copied")).isZero();
+    }
+
+    @Test
+    @Slow
+    void aBatchOutlivesTheLeavingOfOneOfExactlyTwentyHonestHolders() {
+        Simulation ledger = running(4, new NetworkSize(4, 60, 4));
+        SimWorld world = ledger.world();
+        List<SimNode> liars = ledger.storage().subList(20, 40);
+        List<SimNode> passedOver = ledger.storage().subList(40, 60);
+        liars.forEach(SimNode::markFaulty);
+        SimNetwork.Rule bareQuorum = world.links()
+                .drop(sent -> passedOver.contains(sent.to()) && sent.message() instanceof StorageMessage.Store);
+        SimNetwork.Rule noRepair = world.links()
+                .drop(sent -> sent.to().isIn(Layer.STORAGE) && sent.message() instanceof StorageMessage.Pieces);
+        world.links().drop(sent -> liars.contains(sent.from()) && sent.message() instanceof StorageMessage.Pieces);
+        Answer.Saved saved = ledger.save(ledger.transfer(0, 1, 5));
+        assertThat(ledger.signersOf(saved).filter(SimNode::isHonest))
+                .hasSize(20)
+                .contains(world.node(SEAT));
+        bareQuorum.lift();
+
+        SimAmendment amendment = ledger.replacing(List.of(SEAT)).enact();
+        ledger.execution().forEach(SimNode::wipe);
+        ledger.awaitReady(ledger.execution());
+
+        assertThat(amendment.leavers().getFirst().role())
+                .as("the twentieth piece came from it")
+                .isEqualTo(Role.LEAVER);
+        noRepair.lift();
+        deleteLeavers(ledger, amendment);
+        replayFromGenesis(ledger);
+    }
+
+    @Test
+    void newcomersThatDieBeforeTheyHoldAnythingAreReplacedFromTheLeavers() {
+        Simulation ledger = running(5, NetworkSize.SMALL);
+        SimWorld world = ledger.world();
+        List<NodeId> seats = world.epoch().storage().nodes().subList(0, 3);
+        SimAmendment doomed = ledger.replacing(seats);
+        List<SimNode> dying = doomed.newcomers();
+        world.links().drop(sent -> dying.contains(sent.to()) && sent.message() instanceof StorageMessage.Pieces);
+        doomed.enact();
+        dying.forEach(SimNode::crash);
+        world.runFor(2000);
+        assertThat(doomed.leavers()).allMatch(node -> node.role() == Role.LEAVER);
+
+        ledger.replacing(seats).enact();
+
+        deleteLeavers(ledger, doomed);
+        replayFromGenesis(ledger);
+    }
+
+    private static Piece falsified(Piece piece) {
+        byte[] data = piece.data().array().clone();
+        data[0] ^= 1;
+        return new Piece(piece.index(), Bytes.wrap(data), piece.path());
+    }
+}
