@@ -1230,3 +1230,12 @@ the generator now draws that lie six times as often, but not for the workloads o
 it would have allowed no more places. It is gone. `callersThatFillEveryClassWithTheLargestBodiesHoldLessThanHalfTheHeap`, which is unchanged, checks the bound that is enforced.
 `GatewayTest.aFullLaneSaysSoAndHoldsUpNoOther` pads its nine bulks, so that they stay in the class that gives a caller eight places.
 The flood of connections in `scripts/gateway-crowd` doubled to 12,000 along with the limit, which it would otherwise no longer exceed.
+
+## Simulated links apply the real rule
+
+No second reader has checked these yet.
+
+| Test | Change |
+|---|---|
+| `InboundPolicyTest` | It is `LinkRuleTest`, in `protocol`, with the same two cases. The first also tries an outsider |
+| `BadProposalTest.twoProposalsEndTheViewAndAreKept…` | A member asks for the evidence, where an orderer did. No real link ever carried that answer to an orderer |

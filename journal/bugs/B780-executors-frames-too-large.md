@@ -14,7 +14,7 @@ The simulator's links have no such limit, and the test on real processes had a c
 
 ## Fix
 
-`InboundPolicy` lets executors send as much as orderers.
+`LinkRule` lets executors send as much as orderers.
 
 ## Cost
 
@@ -22,4 +22,4 @@ A lying executor can make an orderer read frames of 4 MiB, within its quota, as 
 
 ## Tests
 
-`InboundPolicyTest` has the limit, and `scripts/nemesis/run --disaster wipe-ordering` the whole recovery.
+`LinkRuleTest` has the limit, and `scripts/nemesis/run --disaster wipe-ordering` the whole recovery.

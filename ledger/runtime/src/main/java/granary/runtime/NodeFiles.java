@@ -18,7 +18,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /**
  * The paths from which a node starts: its genesis file, key file and data folder. The key lives outside the data
@@ -53,9 +55,18 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
 
     /** As {@link #directory}, for a caller that has already read the genesis file. */
     public DirectorySource directoryOf(Genesis genesis) {
-        return DirectorySource.besideGenesis(genesis, genesisFile)
-                .keptIn(DirectoryFile.beside(keyFile))
-                .keptIn(keptDirectoryFile());
+        DirectorySource given =
+                DirectorySource.besideGenesis(genesis, genesisFile).keptIn(DirectoryFile.beside(keyFile));
+        try {
+            return given.keptIn(keptDirectoryFile());
+        } catch (SetupException damaged) {
+            LoggerFactory.getLogger(NodeFiles.class)
+                    .warn(
+                            "{} cannot be used, so the node takes its directory from its disk and its peers",
+                            keptDirectoryFile(),
+                            damaged.getCause());
+            return new DirectorySource(given.directory(), Optional.of(keptDirectoryFile()), List.of());
+        }
     }
 
     /** A node keeps its directory with its vote mark, which is the one place outside its data that it may write to. */

@@ -5,6 +5,7 @@ import granary.member.node.JvmOptions;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.runtime.DirectorySource;
 import granary.runtime.monitor.DefaultLogging;
 import java.io.File;
 import java.io.IOException;
@@ -36,7 +37,11 @@ final class JavaCommand {
         ClassPath ofNode = ClassPath.ofNode();
         var cache = new ClassCache(ofNode.entries());
         if (genesis.nodes().size() >= NODES_WORTH_A_CACHE) {
-            cache.makeIfMissing(java(List.of(), ofNode, options.onSharedMachine(Layer.STORAGE, genesis)));
+            cache.makeIfMissing(java(
+                    List.of(),
+                    ofNode,
+                    options.onSharedMachine(
+                            Layer.STORAGE, DirectorySource.of(genesis).directory())));
         }
         cacheFlags = cache.flags();
     }
@@ -52,7 +57,11 @@ final class JavaCommand {
                 && new NodeProcesses(networkFolder).nodes().size() == 1;
         var words = new ArrayList<>(cacheFlags);
         words.addAll(
-                alone ? options.onOwnMachine(node.layer(), genesis) : options.onSharedMachine(node.layer(), genesis));
+                alone
+                        ? options.onOwnMachine(
+                                node.layer(), DirectorySource.of(genesis).directory())
+                        : options.onSharedMachine(
+                                node.layer(), DirectorySource.of(genesis).directory()));
         words.addAll(List.of(nodeProgram.mainClass(), networkFolder.config(node).toString()));
         return loggingTo(
                         networkFolder.log(node),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
 import granary.protocol.genesis.Layer;
+import granary.runtime.DirectorySource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,9 @@ class ClassCacheIT {
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         var plan = new NetworkPlan(NetworkPlan.Size.SMALL, 1000, 1_000_000, NetworkPlan.Signing.SHARED);
         try (var network = LocalNetwork.create(folder.resolve("network"), plan)) {
-            words.addAll(JvmOptions.preparedIn(folder).onSharedMachine(Layer.STORAGE, network.genesis()));
+            words.addAll(JvmOptions.preparedIn(folder)
+                    .onSharedMachine(
+                            Layer.STORAGE, DirectorySource.of(network.genesis()).directory()));
         }
         var java = new ProcessBuilder(words).directory(folder.toFile()).redirectErrorStream(true);
         java.environment().put("CLASSPATH", new ClassPath(jars).toString());

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * directories that have seen the same things are equal.
  */
 public final class Directory {
+    /** The version of the layout of a stored directory. */
     private static final int FORMAT = 1;
 
     private final Verifier verifier;

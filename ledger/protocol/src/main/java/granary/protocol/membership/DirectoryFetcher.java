@@ -77,7 +77,8 @@ final class DirectoryFetcher {
     }
 
     void onNotice(Peer sender, Notice notice) {
-        if (mayHaveNews(sender, notice)) {
+        boolean canWait = inRound && pausedUntilMillis.containsKey(SharedRate.payerOf(sender));
+        if (!canWait && mayHaveNews(sender, notice)) {
             askSome();
         }
     }

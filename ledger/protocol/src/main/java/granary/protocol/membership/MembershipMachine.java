@@ -4,8 +4,10 @@ import granary.protocol.charter.Amendment;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.message.MembershipMessage.DirectoryPage;
 import granary.protocol.message.MembershipMessage.DirectoryRequest;
 import granary.protocol.message.MembershipMessage.EpochConfirmed;
@@ -57,6 +59,7 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     /** This is ahead of the roster's directory until it is synced. */
     private Directory newest;
 
+    private Directory stored;
     private boolean saving;
     private @Nullable Notice sent;
     private Clock.Timer repeat = Clock.Timer.NONE;
@@ -66,6 +69,7 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         this.store = store;
         this.ownKey = ownKey;
         newest = directory;
+        stored = store.found();
         entered = directory.epoch();
         roster = new Roster(directory, ownKey);
         server = new DirectoryServer(host);
@@ -113,6 +117,7 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     public final void start() {
         inner().start();
         adopt(directory());
+        learn(newest);
     }
 
     @Override
@@ -129,6 +134,9 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
             case EpochRequest(long nonce) -> host.network().send(sender, new EpochConfirmed(nonce));
             case EpochConfirmed(long nonce) -> confirmations.onConfirmed(sender, nonce);
             default -> {
+                if (hasLapsed(sender)) {
+                    return;
+                }
                 if (entered.number() > Epoch.FIRST_EPOCH
                         && !announced.contains(sender)
                         && !LinkRule.spansEpochs(message)) {
@@ -171,9 +179,10 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     /** Takes a directory that was made from the {@link #newest} one. It comes into force once it is synced. */
     final void learn(Directory directory) {
         newest = directory;
-        if (!saving && !directory.equals(directory())) {
+        if (!saving && !directory.equals(stored)) {
             saving = true;
             store.save(directory, () -> {
+                stored = directory;
                 adopt(directory);
                 saving = false;
                 learn(newest);
@@ -233,6 +242,14 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         store.follow(next);
         linked.addAll(movedLinks);
         notices.putAll(movedNotices);
+    }
+
+    /** A newcomer's rights end with its amendment's deadline. */
+    private boolean hasLapsed(Peer peer) {
+        return peer instanceof Guest guest
+                && guest.role() == Role.NEWCOMER
+                && pending().isEmpty()
+                && !(roster.self() instanceof ClientId);
     }
 
     /** A peer that has sent no notice is taken to be in the first epoch. */

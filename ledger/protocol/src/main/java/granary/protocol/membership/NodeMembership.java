@@ -247,7 +247,7 @@ public final class NodeMembership extends MembershipMachine {
 
     private void reviewReadiness() {
         Charter charter = pending().map(Amendment::charter).orElse(null);
-        obstacle = "";
+        obstacle = role() == Role.NEWCOMER ? "no pending amendment gives it this seat" : "";
         if (charter == null) {
             ready = null;
             return;

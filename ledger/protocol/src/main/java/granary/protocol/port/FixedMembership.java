@@ -6,7 +6,7 @@ import granary.protocol.charter.Amendment;
 import granary.protocol.genesis.Epoch;
 import java.util.Optional;
 
-/** The membership of a machine that runs without links to a ledger, and so stays in one epoch. */
+/** The membership of a bare host, which stays in one epoch. A membership machine puts itself in its place. */
 public record FixedMembership(Epoch epoch, Clock clock) implements Membership {
     @Override
     public Optional<Amendment> pending() {

@@ -12,7 +12,7 @@ import granary.protocol.message.StorageMessage.Forwarded;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class InboundPolicyTest {
+class LinkRuleTest {
     @Test
     void forwardedPiecesGetInAtAnExecutorAndNowhereElse() {
         byte[] frame = Wire.encode(new Forwarded(List.of()));

@@ -17,7 +17,6 @@ import granary.protocol.port.Monitor;
 import granary.protocol.port.Network;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
-import granary.protocol.wire.Direction.End;
 import granary.protocol.wire.LinkRule;
 import granary.protocol.wire.Wire;
 import granary.runtime.monitor.ThrottledLog;
@@ -25,7 +24,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -49,9 +47,6 @@ public final class Links implements Network {
     private static final ClassValue<String> SENT_BYTES_OF_KIND = namedByKind("sent_bytes.");
     private static final ClassValue<String> RECEIVED_BYTES_OF_KIND = namedByKind("received_bytes.");
 
-    /** How long a link is kept that is only good for fetching a directory: an outsider's, or one that was made by chance. */
-    private static final long BRIEF_LINK_MILLIS = 30_000;
-
     /** How long an outsider's link is left unread after each frame. */
     private static final long OUTSIDER_REST_MILLIS = 100;
 
@@ -64,19 +59,14 @@ public final class Links implements Network {
     private final LinkListener listener;
     private final ThrottledLog log = new ThrottledLog(LOG);
     private final Map<Peer, Link> links = new HashMap<>();
-    private final Map<Integer, PeerQuota> memberQuotas = new HashMap<>();
     private final Set<SendQueue> unflushed = new LinkedHashSet<>();
-    private final InboundMemoryLimit memoryLimit;
-    private final LinkScheduler memberTurns;
-    private final LinkScheduler holderTurns;
-    private final PeerQuota outsiderQuota;
+    private final LinkAdmission admission;
     private final UnwantedInput unwantedInput = new UnwantedInput();
     private final OtherReleases otherReleases = new OtherReleases();
     private volatile Roster roster;
     private @Nullable DialPlan dialPlan;
     private @Nullable ConnectionAcceptor acceptor;
     private int receivingBytes;
-    private long clientConnections;
     private boolean closed;
 
     /** The executor runs the handshakes' cryptography. */
@@ -97,10 +87,7 @@ public final class Links implements Network {
         tls = new Tls(this::roster, signer, handshakes);
         answerer = roster.self() instanceof ClientId ? new ChallengeAnswerer(this, signer, tls.certificate()) : null;
         challenges = new DailyChallenges(epoch, signer);
-        memoryLimit = new InboundMemoryLimit(() -> loop.execute(this::makeRoomIfDue));
-        outsiderQuota = new PeerQuota(memoryLimit::grew);
-        memberTurns = LinkScheduler.ordinary(loop);
-        holderTurns = LinkScheduler.keepingUp(loop, epoch.storage().size());
+        admission = new LinkAdmission(this, links);
     }
 
     /**
@@ -132,19 +119,7 @@ public final class Links implements Network {
         if (next.directory().equals(last.directory())) {
             return;
         }
-        List<Link> open = List.copyOf(links.values());
-        links.clear();
-        for (Link link : open) {
-            Peer name = next.renamed(link.peer(), last);
-            boolean hasLeft = name instanceof Outsider && !name.equals(link.peer());
-            link.rename(name, new LinkRule(name, next.self()).maxFrameBytes());
-            links.put(name, link);
-            if (hasLeft) {
-                keepBriefly(link);
-            } else if (isVoid(link, last)) {
-                loop.execute(link::close);
-            }
-        }
+        admission.rename(last, next);
         tls.forgetAllBut(next.directory().nodes().keySet());
         if (dialPlan != null) {
             dialPlan.follow();
@@ -286,11 +261,19 @@ public final class Links implements Network {
     void admit(PublicKey proven, Channel channel, Link.Origin origin) {
         if (closed || !channel.isActive()) {
             Link.abort(channel);
-        } else if (roster.nameOf(proven) instanceof ClientId client) {
-            admitClient(proven, client.member(), channel);
         } else {
-            admitNode(proven, channel, origin);
+            admission.admit(proven, channel, origin);
         }
+    }
+
+    void opened(Link link) {
+        link.rest(unwantedInput.restMillis(link.peer()));
+        monitor.gauge("links", links.size());
+        listener.connected(link.peer());
+    }
+
+    void makeRoomIfDue() {
+        admission.makeRoomIfDue();
     }
 
     void received(Peer sender, byte[] frame) {
@@ -332,99 +315,6 @@ public final class Links implements Network {
         unwanted(rule.from());
     }
 
-    /** Whether a member's key has been taken from it, or a node has moved away from the address that was dialed. */
-    private boolean isVoid(Link link, Roster last) {
-        return link.peer() instanceof ClientId
-                ? !roster.knows(link.key())
-                : link.origin() == Link.Origin.DIALED
-                        && !roster.directory()
-                                .addressOf(link.key())
-                                .equals(last.directory().addressOf(link.key()));
-    }
-
-    private static void keepBriefly(Link link) {
-        link.closeAfter(Duration.ofMillis(BRIEF_LINK_MILLIS));
-    }
-
-    /**
-     * A node that dials again has given up on its old connection, though we may not have noticed its end. But if both ends have
-     * just dialed, both keep the connection of the one whose duty that is.
-     */
-    private static boolean replaces(Link.Origin origin, Link old) {
-        return switch (origin) {
-            case DIALED -> true;
-            case ACCEPTED -> old.origin() != Link.Origin.DIALED || old.age().toMillis() > Tls.HANDSHAKE_MILLIS;
-            case INTRODUCTION -> old.origin() == Link.Origin.CHANCE;
-            case CHANCE -> false;
-        };
-    }
-
-    /** All the retired keys that dial this node share one quota. */
-    private void admitNode(PublicKey key, Channel channel, Link.Origin origin) {
-        Peer peer = roster.nameOf(key);
-        if (peer instanceof NodeId node) {
-            otherReleases.remove(node);
-        }
-        Link old = links.get(peer);
-        if (old != null && replaces(origin, old)) {
-            old.close();
-        }
-        PeerQuota quota = peer instanceof Outsider && origin == Link.Origin.ACCEPTED
-                ? outsiderQuota
-                : new PeerQuota(memoryLimit::grew);
-        if (links.containsKey(peer) || !quota.hasRoomForConnection()) {
-            Link.abort(channel);
-        } else {
-            add(key, peer, origin, channel, quota);
-        }
-    }
-
-    private void admitClient(PublicKey key, int member, Channel channel) {
-        PeerQuota quota = memberQuotas.computeIfAbsent(member, _ -> new PeerQuota(memoryLimit::grew));
-        var client = new ClientId(member, ++clientConnections);
-        if (quota.hasRoomForConnection()) {
-            add(key, client, Link.Origin.ACCEPTED, channel, quota);
-        } else {
-            warn(
-                    LinkFailure.REFUSED_CLIENTS,
-                    () -> client + " already has " + PeerQuota.MAX_CONNECTIONS + " connections");
-            Link.abort(channel);
-        }
-    }
-
-    private void add(PublicKey key, Peer peer, Link.Origin origin, Channel channel, PeerQuota quota) {
-        var link = new Link(
-                this,
-                key,
-                peer,
-                origin,
-                channel,
-                quota,
-                turnsOf(peer),
-                new LinkRule(peer, roster.self()).maxFrameBytes());
-        if (peer instanceof Outsider || origin == Link.Origin.CHANCE) {
-            keepBriefly(link);
-        }
-        channel.pipeline().replace(Handshake.class, "link", link);
-        links.put(peer, link);
-        link.rest(unwantedInput.restMillis(peer));
-        monitor.gauge("links", links.size());
-        listener.connected(peer);
-    }
-
-    /**
-     * All members share one turn. Each node has its own, since the ledger's work comes over the nodes' links. But at an
-     * orderer the storage nodes share one, or a burst of their acknowledgements would delay every step of a view.
-     */
-    private LinkScheduler turnsOf(Peer peer) {
-        if (peer instanceof ClientId || peer instanceof Outsider) {
-            return memberTurns;
-        }
-        return End.of(roster.self()) == End.ORDERER && End.of(peer) == End.HOLDER
-                ? holderTurns
-                : LinkScheduler.ordinary(loop);
-    }
-
     private boolean enqueue(SendQueue sendQueue, byte[] frame, Message message) {
         if (frame.length > MAX_MESSAGE_BYTES) {
             warn(
@@ -442,16 +332,6 @@ public final class Links implements Network {
         }
         unflushed.add(sendQueue);
         return true;
-    }
-
-    /** Closing a link calls the listener, so this method must not run while the listener is sending. */
-    void makeRoomIfDue() {
-        for (Link link : memoryLimit.review(links.values())) {
-            warn(
-                    LinkFailure.EVICTED_LINKS,
-                    () -> "dropped the link to " + link.peer() + ", which held the most when memory ran short");
-            link.close();
-        }
     }
 
     private void flush() {

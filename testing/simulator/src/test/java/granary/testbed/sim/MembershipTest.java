@@ -137,13 +137,18 @@ class MembershipTest {
 
     @Test
     void anAmendmentLapses() {
-        rig.replacing(List.of()).lapsingAfter(3000).begin();
+        SimNode newcomer = rig.replacing(List.of(SEAT))
+                .lapsingAfter(3000)
+                .begin()
+                .newcomers()
+                .getFirst();
         world.runUntil(() -> rig.enactable().isPresent());
 
         world.runFor(3000);
 
         assertThat(rig.enactable()).isEmpty();
         assertThat(stayer.membership().amendments()).isEmpty();
+        assertThat(heardFrom(newcomer)).isEmpty();
     }
 
     @Test
@@ -185,6 +190,10 @@ class MembershipTest {
         world.runFor(500);
         stayer.replaceDirectory(Directory.of(world.keys().verifier()));
         stayer.start();
+        assertThat(stayer.epoch().number()).isOne();
+
+        world.runFor(500);
+        stayer.wipe();
         assertThat(stayer.epoch().number()).isOne();
     }
 

@@ -2,8 +2,8 @@ package granary.member.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import granary.execution.HeapRequirement;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
+import granary.protocol.membership.Directory;
 import granary.runtime.NativeLibraries;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,8 +92,8 @@ public final class JvmOptions {
         return new JvmOptions(NativeLibraries.unpack(folder), directives);
     }
 
-    public List<String> onSharedMachine(Layer layer, Genesis genesis) {
-        var flags = new ArrayList<>(sharedMemoryFlags(layer, genesis));
+    public List<String> onSharedMachine(Layer layer, Directory directory) {
+        var flags = new ArrayList<>(sharedMemoryFlags(layer, directory));
         flags.add("-XX:CICompilerCount=2");
         if (layer == Layer.EXECUTION) {
             flags.addAll(MODEST_INLINING_FLAGS);
@@ -105,10 +105,10 @@ public final class JvmOptions {
     }
 
     /** Returns options sized for this machine's memory, or its container's. The JVM chooses its own thread counts. */
-    public List<String> onOwnMachine(Layer layer, Genesis genesis) {
+    public List<String> onOwnMachine(Layer layer, Directory directory) {
         long machineMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return completed(layer, ownMemoryFlags(layer, genesis, machineMib));
+        return completed(layer, ownMemoryFlags(layer, directory, machineMib));
     }
 
     private List<String> completed(Layer layer, List<String> flags) {
@@ -129,7 +129,7 @@ public final class JvmOptions {
         }
     }
 
-    private static List<String> sharedMemoryFlags(Layer layer, Genesis genesis) {
+    private static List<String> sharedMemoryFlags(Layer layer, Directory directory) {
         return switch (layer) {
             case ORDERING, STORAGE ->
                 List.of(
@@ -151,44 +151,44 @@ public final class JvmOptions {
                         "-XX:-G1UseAdaptiveIHOP",
                         // The collector must not grow the heap for long pauses, which are usual on a busy machine.
                         "-XX:GCTimeRatio=1",
-                        "-Xmn" + youngMib(genesis) + "m",
+                        "-Xmn" + youngMib(directory) + "m",
                         // Only what is used is resident. A heap that grows moves its young regions to fresh pages
                         // each time, so it starts at what an honest peak fills.
-                        "-Xms" + Math.min(usualHeapMib(genesis), oneLedgerHeapMib(genesis)) + "m",
-                        "-Xmx" + mostHeapMib(genesis) + "m");
+                        "-Xms" + Math.min(usualHeapMib(directory), oneLedgerHeapMib(directory)) + "m",
+                        "-Xmx" + mostHeapMib(directory) + "m");
         };
     }
 
     /** An executor's heap is capped by the machine's memory. If that is too little, it says so and does not start. */
-    private static List<String> ownMemoryFlags(Layer layer, Genesis genesis, long machineMib) {
+    private static List<String> ownMemoryFlags(Layer layer, Directory directory, long machineMib) {
         return switch (layer) {
             case ORDERING, STORAGE ->
                 List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
             case EXECUTION -> {
-                long heapMib = Math.min(oneLedgerHeapMib(genesis), machineMib * 3 / 4);
+                long heapMib = Math.min(oneLedgerHeapMib(directory), machineMib * 3 / 4);
                 yield List.of(
                         "-Xmn" + heapMib / 12 + "m",
                         "-Xms" + heapMib / 2 + "m",
-                        "-Xmx" + Math.min(mostHeapMib(genesis), machineMib * 3 / 4) + "m");
+                        "-Xmx" + Math.min(mostHeapMib(directory), machineMib * 3 / 4) + "m");
             }
         };
     }
 
-    private static long oneLedgerHeapMib(Genesis genesis) {
-        return HeapRequirement.of(genesis).oneLedgerMebibytes();
+    private static long oneLedgerHeapMib(Directory directory) {
+        return HeapRequirement.of(directory.epoch()).oneLedgerMebibytes();
     }
 
     /** Returns the most that an executor may need, while it replays history. Only what is used is resident. */
-    private static long mostHeapMib(Genesis genesis) {
-        return HeapRequirement.atMost(genesis).mebibytes();
+    private static long mostHeapMib(Directory directory) {
+        return HeapRequirement.atMost(directory.epoch()).mebibytes();
     }
 
-    private static long youngMib(Genesis genesis) {
-        return Math.clamp(HeapRequirement.of(genesis).accounts() / 16_384, 32, 256);
+    private static long youngMib(Directory directory) {
+        return Math.clamp(HeapRequirement.of(directory.epoch()).accounts() / 16_384, 32, 256);
     }
 
-    private static long usualHeapMib(Genesis genesis) {
-        return 2000L + HeapRequirement.of(genesis).accounts() / 8000;
+    private static long usualHeapMib(Directory directory) {
+        return 2000L + HeapRequirement.of(directory.epoch()).accounts() / 8000;
     }
 
     private static List<String> extraFlags() {

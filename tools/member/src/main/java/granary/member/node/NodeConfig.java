@@ -89,14 +89,14 @@ public record NodeConfig(
                 # The node's data. The folder must exist. If it is empty, the node recovers as one that has lost its disk.
                 data = "%s"
 
-                # The folder of the vote mark, if not "mark" beside the key, as when the key is on a read-only mount. It must outlast
+                # The folder of the vote mark and the directory, if not "mark" beside the key, as on a read-only mount. It must outlast
                 # the process, lie outside the data, and never be restored from a backup. Move the mark there before you change this.
                 %s
 
-                # Where to listen, if not at this node's address in genesis: behind NAT, say, or on every interface.
+                # Where to listen, if not at the address that peers dial: behind NAT, say, or on every interface.
                 %s
 
-                # Where to serve /metrics, /health and /ready, if not on loopback at 6000 above this node's port in genesis.
+                # Where to serve /metrics, /health and /ready, if not on loopback at 6000 above this node's port.
                 # Whoever can reach this address can read them: there is no password.
                 %s
 

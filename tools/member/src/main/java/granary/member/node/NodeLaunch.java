@@ -1,6 +1,7 @@
 package granary.member.node;
 
 import granary.protocol.genesis.Layer;
+import granary.protocol.membership.Directory;
 import granary.protocol.port.NodeIdentity;
 import granary.runtime.SetupException;
 import java.io.IOException;
@@ -26,7 +27,8 @@ public final class NodeLaunch {
     /** Replaces this process, or throws a {@link SetupException} that names every mistake in the configuration. */
     public static void becomeNode(Path configFile) {
         NodeConfig config = NodeConfig.read(configFile);
-        NodeIdentity identity = config.files().identity();
+        Directory directory = config.files().directory().directory();
+        NodeIdentity identity = config.files().identityIn(directory);
         Layer layer = identity.self().layer();
         JvmOptions options = preparedOptions();
 
@@ -35,8 +37,8 @@ public final class NodeLaunch {
         words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         words.addAll(
                 config.sharedMachine()
-                        ? options.onSharedMachine(layer, identity.genesis())
-                        : options.onOwnMachine(layer, identity.genesis()));
+                        ? options.onSharedMachine(layer, directory)
+                        : options.onOwnMachine(layer, directory));
         words.add(ProductionNode.class.getName());
         words.add(configFile.toString());
         Execv.replaceThisProcess(words);
