@@ -133,6 +133,11 @@ public record HeapRequirement(
         return of(epoch).withOpening(epoch.accounts().count() * MOST_BYTES_PER_OPENING);
     }
 
+    /** Does as {@link #atMost(Epoch)}, with room for a charter with these terms too. */
+    public static HeapRequirement atMost(Epoch epoch, Terms next) {
+        return under(epoch, Stream.of(next), ExecutionTuning.STANDARD).withOpening(atMost(epoch).openingBytes);
+    }
+
     /** Returns the heap for the live ledger. A fifth is the collector's, for new objects and for room to move old ones. */
     public long oneLedgerMebibytes() {
         long liveBytes = ids * BYTES_PER_ID

@@ -2,7 +2,9 @@ package granary.member.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import granary.execution.HeapRequirement;
+import granary.protocol.charter.Amendment;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Terms;
 import granary.protocol.membership.Directory;
 import granary.runtime.NativeLibraries;
 import java.io.IOException;
@@ -179,8 +181,13 @@ public final class JvmOptions {
     }
 
     /** Returns the most that an executor may need, while it replays history. Only what is used is resident. */
+    /** A pending amendment counts, so that a restart makes an executor ready for it. */
     private static long mostHeapMib(Directory directory) {
-        return HeapRequirement.atMost(directory.epoch()).mebibytes();
+        Terms next = directory
+                .amendment()
+                .map(Amendment::terms)
+                .orElse(directory.epoch().terms());
+        return HeapRequirement.atMost(directory.epoch(), next).mebibytes();
     }
 
     private static long youngMib(Directory directory) {

@@ -119,7 +119,8 @@ public final class ProductionNode {
                         host,
                         mark.beside(disk, host.workers()),
                         accounts,
-                        tuning);
+                        tuning,
+                        heapBytes);
             }
         };
     }
