@@ -1,6 +1,8 @@
 package granary.cli;
 
+import granary.cli.operate.AmendCommand;
 import granary.cli.operate.CeremonyCommand;
+import granary.cli.operate.CharterCommand;
 import granary.cli.operate.DownCommand;
 import granary.cli.operate.GatewayCommand;
 import granary.cli.operate.InspectCommand;
@@ -70,6 +72,8 @@ public final class Granary extends BaseCommand {
             NodeCommand.class,
             GatewayCommand.class,
             CeremonyCommand.class,
+            CharterCommand.class,
+            AmendCommand.class,
             UpgradeCommand.class,
             TransferCommand.class,
             BalanceCommand.class,

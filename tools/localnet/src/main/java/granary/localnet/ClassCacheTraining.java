@@ -71,7 +71,7 @@ public final class ClassCacheTraining {
     }
 
     private static NodeHost start(NodeId node, NetworkFolder networkFolder) {
-        NodeConfig config = NodeConfig.read(networkFolder.config(node));
+        NodeConfig config = NodeConfig.read(networkFolder.founder(node).config());
         NodeFiles files = config.files();
         NodeIdentity identity = files.identity();
         NodeHost host = NodeHost.start(

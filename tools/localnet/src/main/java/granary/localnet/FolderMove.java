@@ -1,10 +1,13 @@
 package granary.localnet;
 
+import granary.member.charter.NodeMove;
+import granary.member.node.HostAndPort;
+import granary.protocol.charter.SignedAddress;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
 import granary.runtime.NodeFiles;
@@ -36,17 +39,25 @@ record FolderMove(NetworkFolder folder) {
     /** Returns the network's ports, which are new ones if something else has taken any. Hold the folder's lock. */
     PortRange adapt(Consumer<String> progress) throws IOException {
         SignedGenesis signed = GenesisFile.readSigned(folder.genesis());
-        PortRange ports = PortRange.of(signed.genesis());
+        var roster = new LocalRoster(folder, signed.genesis());
+        PortRange ports = PortRange.of(roster.directory());
         boolean isNewCopy =
                 Files.notExists(nameFile()) || !Files.readString(nameFile()).equals(nameOfThisCopy());
         // The guard of a copy that has run here is most likely held by another command on that same copy.
         boolean taken = !ports.areFree() || (isNewCopy && !ports.areGuarded());
-        if ((taken || isNewCopy) && signed.genesis().nodes().stream().anyMatch(this::isRunByHand)) {
+        if ((taken || isNewCopy)
+                && roster.holdersOf(roster.directory().epoch().terms().seated()).stream()
+                        .anyMatch(this::isRunByHand)) {
             return ports;
         }
         if (taken) {
             ports.close();
-            ports = PortRange.findFree(signed.genesis().nodes().size());
+            int founders = signed.genesis().nodes().size();
+            List<SignedAddress> later = roster.directory().contents().addresses();
+            ports = PortRange.findFree(founders + later.size());
+            for (int moved = 0; moved < later.size(); moved++) {
+                move(later.get(moved).key(), ports.port(founders + moved), roster);
+            }
             replace(
                     folder.genesis(),
                     GenesisFile.toJson(new SignedGenesis(at(ports, signed.genesis()), signed.signatures())));
@@ -60,9 +71,20 @@ record FolderMove(NetworkFolder folder) {
         return ports;
     }
 
+    /** A signed address goes before the one in genesis. A leaver that has been deleted keeps its own. */
+    private static void move(PublicKey key, int port, LocalRoster roster) {
+        Path keyFile = roster.homeOf(roster.directory().seatOf(key).orElseThrow(), key)
+                .files()
+                .keyFile();
+        if (Files.exists(keyFile)) {
+            roster.publish(
+                    NodeMove.to(new HostAndPort(PortRange.HOST, port), NodeFiles.signer(keyFile), roster.directory()));
+        }
+    }
+
     /** A node that {@code node run} started has no pid file, but has locked its data. */
-    private boolean isRunByHand(NodeId node) {
-        try (var _ = DataFolder.hold(folder.files(node).dataDir(), node.layer())) {
+    private boolean isRunByHand(NodeHome node) {
+        try (var _ = DataFolder.hold(node.files().dataDir(), node.seat().layer())) {
             return false;
         } catch (DiskFailedException _) {
             return true;

@@ -2,10 +2,8 @@ package granary.localnet;
 
 import granary.member.node.ClassPath;
 import granary.member.node.JvmOptions;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
-import granary.runtime.DirectorySource;
+import granary.protocol.membership.Directory;
 import granary.runtime.monitor.DefaultLogging;
 import java.io.File;
 import java.io.IOException;
@@ -22,51 +20,42 @@ final class JavaCommand {
     private static final int NODES_WORTH_A_CACHE = 32;
 
     private final NetworkFolder networkFolder;
-    private final Genesis genesis;
+    private final Directory directory;
     private final NodeProgram nodeProgram;
     private final ClassPath classPath;
     private final JvmOptions options;
     private final List<String> cacheFlags;
 
-    JavaCommand(NetworkFolder networkFolder, Genesis genesis, NodeProgram nodeProgram) throws IOException {
+    JavaCommand(NetworkFolder networkFolder, Directory directory, NodeProgram nodeProgram) throws IOException {
         this.networkFolder = networkFolder;
-        this.genesis = genesis;
+        this.directory = directory;
         this.nodeProgram = nodeProgram;
         classPath = nodeProgram.classPath();
         options = JvmOptions.preparedIn(networkFolder.jvmFiles());
         ClassPath ofNode = ClassPath.ofNode();
         var cache = new ClassCache(ofNode.entries());
-        if (genesis.nodes().size() >= NODES_WORTH_A_CACHE) {
-            cache.makeIfMissing(java(
-                    List.of(),
-                    ofNode,
-                    options.onSharedMachine(
-                            Layer.STORAGE, DirectorySource.of(genesis).directory())));
+        if (directory.nodes().size() >= NODES_WORTH_A_CACHE) {
+            cache.makeIfMissing(java(List.of(), ofNode, options.onSharedMachine(Layer.STORAGE, directory)));
         }
         cacheFlags = cache.flags();
     }
 
-    ProcessBuilder of(NodeId node) {
+    ProcessBuilder of(NodeHome node) {
         // In a session of its own, the node does not hear the terminal's Ctrl-C or hang-up. A test's nodes end with
         // the test, and stay in its session: Linux shares a busy machine equally between sessions, which would leave
         // all the clients of a benchmark together with the share of one node.
         boolean detached =
                 (nodeProgram == NodeProgram.PRODUCTION || networkFolder.isTrial() || networkFolder.admitsLiars())
                         && Files.isExecutable(SETSID);
-        boolean alone = networkFolder.isTrial()
-                && new NodeProcesses(networkFolder).nodes().size() == 1;
+        boolean alone = networkFolder.isTrial() && networkFolder.homes().size() == 1;
         var words = new ArrayList<>(cacheFlags);
         words.addAll(
                 alone
-                        ? options.onOwnMachine(
-                                node.layer(), DirectorySource.of(genesis).directory())
-                        : options.onSharedMachine(
-                                node.layer(), DirectorySource.of(genesis).directory()));
-        words.addAll(List.of(nodeProgram.mainClass(), networkFolder.config(node).toString()));
-        return loggingTo(
-                        networkFolder.log(node),
-                        java(detached ? List.of(SETSID.toString()) : List.of(), classPath, words))
-                .directory(networkFolder.home(node).toFile());
+                        ? options.onOwnMachine(node.seat().layer(), directory)
+                        : options.onSharedMachine(node.seat().layer(), directory));
+        words.addAll(List.of(nodeProgram.mainClass(), node.config().toString()));
+        return loggingTo(node.log(), java(detached ? List.of(SETSID.toString()) : List.of(), classPath, words))
+                .directory(node.dir().toFile());
     }
 
     static ProcessBuilder loggingTo(Path log, ProcessBuilder program) {

@@ -3,17 +3,22 @@ package granary.localnet;
 import granary.client.sign.Wallet;
 import granary.custody.KeyFolder;
 import granary.execution.index.IndexMode;
+import granary.member.charter.NewestDirectory;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OtherProtocolException;
-import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.NodeStatus;
-import granary.protocol.message.OperatorMessage.Status;
+import granary.protocol.membership.Directory;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.OperatorClient;
@@ -25,14 +30,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalNetwork implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration GUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(250);
     private static final int EXCHANGE = NetworkPlan.MEMBERS - 1;
 
@@ -53,13 +54,13 @@ public final class LocalNetwork implements AutoCloseable {
     private final NetworkPlan plan;
     private final Genesis genesis;
     private final Optional<DemoKeys> keys;
-    private final Set<NodeId> hosted;
+    private final LocalRoster roster;
     private final NodeProcesses processes;
     private final PortRange ports;
     private @Nullable ClientRuntime runtime;
     private @Nullable OperatorClient operator;
 
-    private LocalNetwork(NetworkFolder networkFolder, Genesis genesis, Function<Genesis, PortRange> ports) {
+    private LocalNetwork(NetworkFolder networkFolder, Genesis genesis, Function<Directory, PortRange> ports) {
         this.networkFolder = networkFolder;
         this.genesis = genesis;
         plan = PlanFile.read(networkFolder.plan());
@@ -67,8 +68,8 @@ public final class LocalNetwork implements AutoCloseable {
                 ? Optional.empty()
                 : Optional.of(new DemoKeys(KeyFile.read(networkFolder.secret()), plan.signing()));
         processes = new NodeProcesses(networkFolder);
-        hosted = new TreeSet<>(networkFolder.isTrial() ? processes.nodes() : genesis.nodes());
-        this.ports = ports.apply(genesis);
+        roster = new LocalRoster(networkFolder, genesis);
+        this.ports = ports.apply(roster.directory());
     }
 
     public static boolean exists(Path dir) {
@@ -101,7 +102,7 @@ public final class LocalNetwork implements AutoCloseable {
                     networkFolder.exclusively(
                             () -> new LocalNetworkCreator(networkFolder, plan).found(ports, created, timing)),
                     _ -> ports);
-            network.processes.onKeysMade();
+            network.processes.onKeysMade(networkFolder.homes());
             return network;
         } catch (RuntimeException e) {
             ports.close();
@@ -131,7 +132,7 @@ public final class LocalNetwork implements AutoCloseable {
             return open(dir);
         }
         return folder.exclusively(() -> {
-            if (!processes.running(processes.nodes()).isEmpty()) {
+            if (!processes.running(folder.homes()).isEmpty()) {
                 return open(dir).requireThisRelease();
             }
             open(dir).close();
@@ -152,10 +153,11 @@ public final class LocalNetwork implements AutoCloseable {
     /** Stops whatever runs from the folder, even if its genesis file is broken, and returns the nodes that ran. */
     public static List<NodeId> stopAll(Path dir) {
         new LocalGateway(dir).stop();
-        var processes = new NodeProcesses(new NetworkFolder(dir));
-        List<NodeId> running = processes.running(processes.nodes());
+        var folder = new NetworkFolder(dir);
+        var processes = new NodeProcesses(folder);
+        List<NodeHome> running = processes.running(folder.homes());
         processes.stop(running);
-        return running;
+        return running.stream().map(NodeHome::seat).toList();
     }
 
     public Path dir() {
@@ -168,6 +170,25 @@ public final class LocalNetwork implements AutoCloseable {
 
     public Genesis genesis() {
         return genesis;
+    }
+
+    public Directory directory() {
+        return roster.directory();
+    }
+
+    /** The newest epoch that is known in this folder. */
+    public Epoch epoch() {
+        return directory().epoch();
+    }
+
+    /** The seats that are not vacant. A seat always stands for the node that has it in that epoch. */
+    public List<NodeId> nodes() {
+        return epoch().terms().seated();
+    }
+
+    /** Returns the folders of all nodes, the newcomers and the leavers among them. */
+    public List<NodeHome> homes() {
+        return networkFolder.homes();
     }
 
     public Path genesisFile() {
@@ -189,11 +210,11 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Returns the nodes that run from this folder. */
     public List<NodeId> hosted() {
-        return List.copyOf(hosted);
+        return nodes().stream().filter(node -> !isElsewhere(node)).toList();
     }
 
     public boolean isElsewhere(NodeId node) {
-        return !hosted.contains(node);
+        return isTrial() && Files.notExists(networkFolder.home(node));
     }
 
     /** A node on another host always counts as possibly running, since its process cannot be seen from here. */
@@ -217,12 +238,12 @@ public final class LocalNetwork implements AutoCloseable {
     /** Moves the data of each stopped node of this host into a folder under the given one. */
     public void moveData(Path under) {
         var _ = networkFolder.exclusively(() -> {
-            for (NodeId node : hosted) {
+            for (NodeId node : hosted()) {
                 if (process(node).isEmpty()) {
                     DataMove.move(
                             dataDir(node),
                             under.toAbsolutePath()
-                                    .resolve(networkFolder.home(node).getFileName()));
+                                    .resolve(roster.holderOf(node).dir().getFileName()));
                 }
             }
             return under;
@@ -231,13 +252,17 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Refuses a node that does not run from this folder. */
     public void requireHosted(NodeId node) {
-        if (!genesis.has(node)) {
+        if (!epoch().has(node)) {
             throw new SetupException("there is no %s: this network has %s:0 to %s:%d"
                     .formatted(
                             node,
                             node.layer(),
                             node.layer(),
-                            genesis.committee(node.layer()).size() - 1));
+                            epoch().committee(node.layer()).size() - 1));
+        }
+        if (epoch().seat(node).isVacant()) {
+            throw new SetupException(
+                    "the seat %s is vacant. ./granary amend --replace %s fills it".formatted(node, node));
         }
         if (isElsewhere(node)) {
             throw new SetupException(node + " runs on " + genesis.seat(node).host() + ", from another folder");
@@ -251,7 +276,7 @@ public final class LocalNetwork implements AutoCloseable {
             throw new SetupException("only an executor can keep the index, and " + node + " is not one");
         }
         if (isTrial()) {
-            throw new SetupException("set 'index' in " + networkFolder.config(node) + " instead");
+            throw new SetupException("set 'index' in " + roster.holderOf(node).config() + " instead");
         }
         var _ = networkFolder.exclusively(() -> {
             networkFolder.configure(node, true, indexing);
@@ -260,43 +285,61 @@ public final class LocalNetwork implements AutoCloseable {
     }
 
     public Path dataDir(NodeId node) {
-        return networkFolder.files(node).dataDir();
+        return roster.holderOf(node).files().dataDir();
     }
 
     public Path configFile(NodeId node) {
-        return networkFolder.config(node);
+        return roster.holderOf(node).config();
     }
 
     public Path logFile(NodeId node) {
-        return networkFolder.log(node);
+        return roster.holderOf(node).log();
     }
 
     public Optional<ProcessHandle> process(NodeId node) {
-        return processes.of(node);
+        return processes.of(roster.holderOf(node));
     }
 
     /** Starts the nodes that are not running, and returns them without waiting for them. */
     public List<NodeId> start(Collection<NodeId> nodes, NodeProgram nodeProgram) {
         nodes.forEach(this::requireHosted);
-        return processes.start(nodes, genesis, nodeProgram);
+        return startIn(roster.holdersOf(nodes), nodeProgram);
+    }
+
+    public List<NodeId> startIn(List<NodeHome> homes, NodeProgram nodeProgram) {
+        return processes.start(homes, directory(), nodeProgram).stream()
+                .map(NodeHome::seat)
+                .toList();
+    }
+
+    /** Starts the newcomers and the leavers of an amendment that was interrupted. */
+    public void startGuests(NodeProgram nodeProgram) {
+        Stream.of(Role.NEWCOMER, Role.LEAVER)
+                .map(roster::homesOf)
+                .filter(homes -> !homes.isEmpty())
+                .forEach(homes -> startIn(homes, nodeProgram));
+    }
+
+    public void killAll() {
+        processes.kill(homes());
     }
 
     /** Sends SIGTERM, then SIGKILL to any that linger, and waits. */
     public void stop(Collection<NodeId> nodes) {
-        processes.stop(nodes);
+        processes.stop(roster.holdersOf(nodes));
     }
 
     /** Sends SIGKILL, and waits. */
     public void kill(Collection<NodeId> nodes) {
-        processes.kill(nodes);
+        processes.kill(roster.holdersOf(nodes));
     }
 
     public void pause(Collection<NodeId> nodes) {
-        processes.signal("STOP", nodes);
+        processes.signal("STOP", roster.holdersOf(nodes));
     }
 
     public void resume(Collection<NodeId> nodes) {
-        processes.signal("CONT", nodes);
+        processes.signal("CONT", roster.holdersOf(nodes));
     }
 
     /** Waits, and returns the nodes that are still not ready. It does not wait for one whose process has ended. */
@@ -311,18 +354,30 @@ public final class LocalNetwork implements AutoCloseable {
     }
 
     public List<NodeReport> status() {
-        return status(genesis.nodes(), STATUS_TIMEOUT);
+        long known = epoch().number();
+        List<NodeReport> reports = status(nodes(), STATUS_TIMEOUT);
+        if (reports.stream().anyMatch(NodeReport::hasAnswered)) {
+            roster.learn(NewestDirectory.inLineWith(NodeReport.memberships(reports), operator()));
+        }
+        return epoch().number() == known ? reports : status();
+    }
+
+    /** Reports on the newcomers, or on the leavers. */
+    public List<NodeReport> statusOf(Role guests) {
+        var asked = new LinkedHashMap<Peer, PublicKey>();
+        roster.guests(guests).forEach((seat, key) -> asked.put(new Guest(guests, seat), key));
+        return new LocalStatus(this, roster, processes).of(asked, GUEST_TIMEOUT);
     }
 
     public List<NodeReport> status(Collection<NodeId> nodes, Duration timeout) {
-        List<CompletableFuture<NodeReport>> reports =
-                nodes.stream().map(node -> report(node, timeout)).toList();
-        return reports.stream().map(CompletableFuture::join).toList();
+        var asked = new LinkedHashMap<Peer, PublicKey>();
+        nodes.forEach(node -> asked.put(node, epoch().terms().seat(node).key()));
+        return new LocalStatus(this, roster, processes).of(asked, timeout);
     }
 
     /** Returns the last line of the node's log, which says why its process ended, if it has. */
     public String lastLogLine(NodeId node) {
-        return NodeProcesses.lastLogLine(networkFolder.log(node));
+        return NodeProcesses.lastLogLine(roster.holderOf(node).log());
     }
 
     /** The client connects as the exchange, or as the owner of a trial's host, and is closed with this network. */
@@ -331,7 +386,7 @@ public final class LocalNetwork implements AutoCloseable {
             runtime = new ClientRuntime(1);
             operator = OperatorClient.connect(
                     runtime,
-                    genesis,
+                    DirectorySource.of(directory()),
                     keys.map(all -> all.memberClient(EXCHANGE))
                             .orElseGet(() -> NodeFiles.signer(networkFolder.clientKey())));
         }
@@ -354,36 +409,11 @@ public final class LocalNetwork implements AutoCloseable {
                 .toList();
     }
 
-    private CompletableFuture<NodeReport> report(NodeId node, Duration timeout) {
-        if (!mayBeRunning(node) || processes.isPaused(node)) {
-            return CompletableFuture.completedFuture(silent(node));
-        }
-        OperatorClient asker = operator();
-        return asker.status(node, timeout)
-                .handle((answer, _) -> (answer == null ? silent(node) : told(node, answer)).withRelease(answer, asker));
+    LocalRoster roster() {
+        return roster;
     }
 
-    private NodeReport told(NodeId node, Status answer) {
-        NodeStatus status = answer.status();
-        return report(node, status.state().toString(), status.height(), status.detail(), answer.metrics());
-    }
-
-    private NodeReport silent(NodeId node) {
-        if (isElsewhere(node)) {
-            return report(node, NodeReport.UNREACHABLE, 0, "it did not answer", new TreeMap<>());
-        }
-        if (process(node).isEmpty()) {
-            return report(node, NodeReport.STOPPED, 0, "", new TreeMap<>());
-        }
-        return processes.isPaused(node)
-                ? report(node, NodeReport.PAUSED, 0, "", new TreeMap<>())
-                : report(node, NodeReport.UNREACHABLE, 0, "it runs, but did not answer", new TreeMap<>());
-    }
-
-    private NodeReport report(NodeId node, String state, long height, String detail, SortedMap<String, Long> metrics) {
-        Seat seat = genesis.seat(node);
-        OptionalLong pid = process(node).stream().mapToLong(ProcessHandle::pid).findFirst();
-        return new NodeReport(
-                node, pid, Optional.of(dataDir(node)), seat.host() + ":" + seat.port(), state, height, detail, metrics);
+    NodeProcesses processes() {
+        return processes;
     }
 }

@@ -1,21 +1,26 @@
 package granary.localnet;
 
 import granary.execution.index.IndexMode;
-import granary.member.node.NodeConfig;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
-import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Optional;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The paths of the files in a local network's folder, and the lock on that folder. */
 public record NetworkFolder(Path dir) {
+    private static final Pattern HOME_NAME =
+            Pattern.compile("(ordering|storage|execution)-(\\d{1,3})(?:\\.\\p{XDigit}{12})?");
+
     public NetworkFolder {
         dir = dir.toAbsolutePath().normalize();
     }
@@ -60,10 +65,6 @@ public record NetworkFolder(Path dir) {
         return Files.exists(programFile());
     }
 
-    Path config(NodeId node) {
-        return home(node).resolve("node.toml");
-    }
-
     Path jvmFiles() {
         return dir.resolve("jvm");
     }
@@ -76,28 +77,35 @@ public record NetworkFolder(Path dir) {
         return nodes().resolve(node.layer() + "-" + node.index());
     }
 
-    Path log(NodeId node) {
-        return home(node).resolve("log");
+    NodeHome founder(NodeId seat) {
+        return new NodeHome(seat, home(seat), genesis());
     }
 
-    Path pid(NodeId node) {
-        return home(node).resolve("pid");
+    /** A node that a charter seats has the start of its key in its folder's name. */
+    NodeHome successor(NodeId seat, PublicKey key) {
+        return new NodeHome(seat, nodes().resolve("%s-%d.%.12s".formatted(seat.layer(), seat.index(), key)), genesis());
     }
 
-    /** Writes a node's configuration file, with relative paths so that the folder can be moved. */
+    /** Lists every node's folder, without reading genesis or any directory. */
+    List<NodeHome> homes() {
+        return Stream.ofNullable(nodes().toFile().list())
+                .flatMap(Stream::of)
+                .sorted()
+                .map(HOME_NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new NodeHome(
+                        NodeId.parse(name.group(1) + ":" + name.group(2)), nodes().resolve(name.group()), genesis()))
+                .sorted(Comparator.comparing(NodeHome::seat))
+                .toList();
+    }
+
+    /** Writes the configuration of a founding node. */
     public void configure(NodeId node, boolean sharedMachine, IndexMode indexing) throws IOException {
-        Path home = home(node);
-        NodeFiles files = files(node);
-        var relative = new NodeFiles(
-                home.relativize(files.genesisFile()),
-                home.relativize(files.keyFile()),
-                home.relativize(files.dataDir()));
-        var settings = new NodeConfig(relative, Optional.empty(), Optional.empty(), sharedMachine, indexing);
-        Folders.sync(Files.writeString(config(node), settings.toToml()));
+        founder(node).configure(sharedMachine, indexing);
     }
 
     public NodeFiles files(NodeId node) {
-        return new NodeFiles(genesis(), home(node).resolve("key"), home(node).resolve("data"));
+        return founder(node).files();
     }
 
     /** Even a part of a network counts, since it must not be overwritten. */

@@ -1,10 +1,7 @@
 package granary.localnet;
 
 import granary.member.node.ProductionNode;
-import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.membership.Directory;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts, signals and stops the node processes of one local network, which it tracks by their pid files. */
@@ -29,77 +25,69 @@ final class NodeProcesses {
     private static final Duration POLL = Duration.ofMillis(10);
 
     private final NetworkFolder networkFolder;
-    private final Set<NodeId> started = ConcurrentHashMap.newKeySet();
-    private volatile boolean keysAreNew;
+    private final Set<NodeHome> unstarted = ConcurrentHashMap.newKeySet();
 
     NodeProcesses(NetworkFolder networkFolder) {
         this.networkFolder = networkFolder;
     }
 
     /** This process has just made the nodes' keys, so a node that it starts for the first time has signed nothing. */
-    void onKeysMade() {
-        keysAreNew = true;
+    void onKeysMade(Collection<NodeHome> nodes) {
+        unstarted.addAll(nodes);
     }
 
-    /** Lists every node that has a folder, without reading the genesis file. */
-    List<NodeId> nodes() {
-        return Stream.of(Layer.values())
-                .flatMap(layer -> IntStream.range(0, Committee.MAX_SIZE).mapToObj(index -> new NodeId(layer, index)))
-                .filter(node -> Files.exists(networkFolder.home(node)))
-                .toList();
+    Optional<ProcessHandle> of(NodeHome node) {
+        return node.pidFile().process();
     }
 
-    Optional<ProcessHandle> of(NodeId node) {
-        return pidFile(node).process();
+    boolean isPaused(NodeHome node) {
+        return node.pidFile().isPaused();
     }
 
-    boolean isPaused(NodeId node) {
-        return pidFile(node).isPaused();
-    }
-
-    List<NodeId> running(Collection<NodeId> nodes) {
+    List<NodeHome> running(Collection<NodeHome> nodes) {
         return nodes.stream().filter(node -> of(node).isPresent()).toList();
     }
 
     /** Starts the nodes that are not running, and returns them. */
-    List<NodeId> start(Collection<NodeId> nodes, Genesis genesis, NodeProgram nodeProgram) {
+    List<NodeHome> start(Collection<NodeHome> nodes, Directory directory, NodeProgram nodeProgram) {
         return networkFolder.exclusively(() -> {
-            var command = new JavaCommand(networkFolder, genesis, nodeProgram);
-            List<NodeId> stopped =
+            var command = new JavaCommand(networkFolder, directory, nodeProgram);
+            List<NodeHome> stopped =
                     nodes.stream().distinct().filter(node -> of(node).isEmpty()).toList();
-            for (NodeId node : stopped) {
+            for (NodeHome node : stopped) {
                 // Deleting the folder is how a local node loses its disk. A member's node would refuse to start.
-                Files.createDirectories(networkFolder.files(node).dataDir());
+                Files.createDirectories(node.files().dataDir());
                 ProcessBuilder program = command.of(node);
                 // The log shows a start by another process.
-                if (started.add(node) && keysAreNew && !Files.exists(networkFolder.log(node))) {
+                if (unstarted.remove(node) && !Files.exists(node.log())) {
                     program.environment()
                             .put(
                                     ProductionNode.KEY_MAKER_VARIABLE,
                                     Long.toString(ProcessHandle.current().pid()));
                 }
-                launch(pidFile(node), program);
+                launch(node.pidFile(), program);
             }
             return stopped;
         });
     }
 
-    void stop(Collection<NodeId> nodes) {
+    void stop(Collection<NodeHome> nodes) {
         nodes.forEach(node -> of(node).ifPresent(ProcessHandle::destroy));
         signal("CONT", nodes);
         kill(awaitEnd(nodes, TIME_TO_STOP));
     }
 
-    void kill(Collection<NodeId> nodes) {
+    void kill(Collection<NodeHome> nodes) {
         nodes.forEach(node -> of(node).ifPresent(ProcessHandle::destroyForcibly));
-        List<NodeId> survivors = awaitEnd(nodes, TIME_TO_DIE);
+        List<NodeHome> survivors = awaitEnd(nodes, TIME_TO_DIE);
         if (!survivors.isEmpty()) {
-            throw new SetupException("could not end the processes of " + survivors);
+            throw new SetupException("could not end the processes of "
+                    + survivors.stream().map(NodeHome::seat).toList());
         }
     }
 
     /** This runs {@code kill}, because Java can send no signal but TERM and KILL. */
-    void signal(String name, Collection<NodeId> nodes) {
+    void signal(String name, Collection<NodeHome> nodes) {
         String pids = nodes.stream()
                 .flatMap(node -> of(node).stream())
                 .map(process -> Long.toString(process.pid()))
@@ -140,17 +128,13 @@ final class NodeProcesses {
         }
     }
 
-    private List<NodeId> awaitEnd(Collection<NodeId> nodes, Duration timeout) {
+    private List<NodeHome> awaitEnd(Collection<NodeHome> nodes, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        List<NodeId> left = running(nodes);
+        List<NodeHome> left = running(nodes);
         while (!left.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(POLL.toNanos());
             left = running(left);
         }
         return left;
-    }
-
-    private PidFile pidFile(NodeId node) {
-        return new PidFile(networkFolder.pid(node));
     }
 }

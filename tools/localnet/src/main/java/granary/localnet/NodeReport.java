@@ -1,7 +1,7 @@
 package granary.localnet;
 
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Seat;
+import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.runtime.OperatorClient;
@@ -32,7 +32,8 @@ public record NodeReport(
         long height,
         String detail,
         SortedMap<String, Long> metrics,
-        Optional<String> version) {
+        Optional<String> version,
+        Optional<MembershipStatus> membership) {
     public static final String STOPPED = "stopped";
     public static final String PAUSED = "paused";
     public static final String UNREACHABLE = "unreachable";
@@ -56,14 +57,23 @@ public record NodeReport(
             long height,
             String detail,
             SortedMap<String, Long> metrics) {
-        this(node, pid, dataDir, address, state, height, detail, metrics, Optional.empty());
+        this(node, pid, dataDir, address, state, height, detail, metrics, Optional.empty(), Optional.empty());
     }
 
     /** Adds the version from the node's answer. Without an answer, it says whether another release is the reason. */
     public NodeReport withRelease(@Nullable Status answer, OperatorClient asker) {
         if (answer != null) {
             return new NodeReport(
-                    node, pid, dataDir, address, state, height, detail, metrics, Optional.of(answer.version()));
+                    node,
+                    pid,
+                    dataDir,
+                    address,
+                    state,
+                    height,
+                    detail,
+                    metrics,
+                    Optional.of(answer.version()),
+                    Optional.ofNullable(answer.membership()));
         }
         return state.equals(UNREACHABLE) && asker.runsOtherRelease(node)
                 ? new NodeReport(
@@ -71,13 +81,20 @@ public record NodeReport(
                 : this;
     }
 
+    public static List<MembershipStatus> memberships(List<NodeReport> reports) {
+        return reports.stream().flatMap(report -> report.membership.stream()).toList();
+    }
+
     public boolean hasAnswered() {
         return !List.of(STOPPED, PAUSED, UNREACHABLE, OTHER_RELEASE).contains(state);
     }
 
     /** The URL is valid on the node's own machine. A node that did not answer is taken to use the usual port. */
-    public Optional<String> metricsUrl(Seat seat) {
-        long port = metrics.getOrDefault(OperatorHttpServer.PORT_METRIC, (long) OperatorHttpServer.usualPort(seat));
+    public Optional<String> metricsUrl() {
+        long usualPort = address.isEmpty()
+                ? 0
+                : OperatorHttpServer.usualPort(Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
+        long port = metrics.getOrDefault(OperatorHttpServer.PORT_METRIC, usualPort);
         return port == 0
                 ? Optional.empty()
                 : Optional.of("http://" + OperatorHttpServer.LOOPBACK + ":" + port + "/metrics");

@@ -1,6 +1,7 @@
 package granary.localnet;
 
-import granary.protocol.genesis.Genesis;
+import granary.protocol.membership.Address;
+import granary.protocol.membership.Directory;
 import granary.runtime.SetupException;
 import granary.runtime.metrics.OperatorHttpServer;
 import java.io.IOException;
@@ -62,9 +63,11 @@ public final class PortRange implements AutoCloseable {
     }
 
     /** If the blocks are guarded already, it is most likely by another command on the same network. */
-    static PortRange of(Genesis genesis) {
-        var range = new PortRange(
-                genesis.nodes().stream().map(node -> genesis.seat(node).port()).toList());
+    static PortRange of(Directory directory) {
+        var range = new PortRange(directory.epoch().terms().seated().stream()
+                .flatMap(node -> directory.addressOf(directory.epoch().keyOf(node)).stream())
+                .map(Address::port)
+                .toList());
         range.guard();
         return range;
     }

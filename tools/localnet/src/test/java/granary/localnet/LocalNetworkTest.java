@@ -112,6 +112,6 @@ class LocalNetworkTest {
     private Path pidFile(String network) throws IOException {
         var networkFolder = new NetworkFolder(dir.resolve(network));
         Files.createDirectories(networkFolder.home(NODE));
-        return networkFolder.pid(NODE);
+        return networkFolder.founder(NODE).pidFile().file();
     }
 }

@@ -2,6 +2,7 @@ package granary.testbed.bench;
 
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
+import granary.localnet.NodeHome;
 import granary.localnet.NodeProgram;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
@@ -58,7 +59,7 @@ final class BenchNetwork implements AutoCloseable {
         Path dir = options.dir();
         if (LocalNetwork.exists(dir)) {
             LocalNetwork found = LocalNetwork.open(dir);
-            if (found.genesis().nodes().stream().anyMatch(found::mayBeRunning)) {
+            if (found.nodes().stream().anyMatch(found::mayBeRunning)) {
                 options.network().requireMetBy(found.plan());
                 return new BenchNetwork(dir, options.out(), found.plan(), found);
             }
@@ -111,6 +112,10 @@ final class BenchNetwork implements AutoCloseable {
         unlessClosed(() -> network().start(nodes, isFresh ? NodeProgram.TESTBED : NodeProgram.PRODUCTION));
     }
 
+    void startIn(List<NodeHome> homes) {
+        unlessClosed(() -> network().startIn(homes, isFresh ? NodeProgram.TESTBED : NodeProgram.PRODUCTION));
+    }
+
     /** Beside the data, because links cannot cross file systems. */
     synchronized Path olderDiskOf(NodeId node) {
         if (olderDisks == null) {
@@ -151,7 +156,7 @@ final class BenchNetwork implements AutoCloseable {
         try (used) {
             if (used != null && isFresh) {
                 // Its data is about to go, so there is nothing for a gentler stop to save.
-                used.kill(used.genesis().nodes());
+                used.killAll();
                 keepLogs(used);
             }
         } finally {
@@ -167,10 +172,10 @@ final class BenchNetwork implements AutoCloseable {
     private void keepLogs(LocalNetwork used) {
         try {
             Path logs = Files.createDirectories(out.resolve("logs"));
-            for (NodeId node : used.genesis().nodes()) {
-                if (Files.exists(used.logFile(node))) {
-                    Path kept = logs.resolve(node.layer() + "-" + node.index() + ".log");
-                    Files.move(used.logFile(node), kept, StandardCopyOption.REPLACE_EXISTING);
+            for (NodeHome home : used.homes()) {
+                if (Files.exists(home.log())) {
+                    Path kept = logs.resolve(home.dir().getFileName() + ".log");
+                    Files.move(home.log(), kept, StandardCopyOption.REPLACE_EXISTING);
                 }
             }
         } catch (IOException e) {

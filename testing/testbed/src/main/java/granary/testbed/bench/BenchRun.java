@@ -67,6 +67,7 @@ final class BenchRun {
     private final TransferLog log;
     private final UsageMeter meter;
     private final FaultInjector injector;
+    private final NodeReplacements replacements;
     private volatile @Nullable FaultSchedule schedule;
     private Optional<WholeStateReading> sideLoadsStart = Optional.empty();
     private Optional<LienTrades> lienTrades = Optional.empty();
@@ -88,7 +89,8 @@ final class BenchRun {
         this.progress = progress;
         log = new TransferLog(runPlan.load());
         meter = new UsageMeter(network, members::figures);
-        injector = new FaultInjector(benchNetwork, members, meter, faultSwitches, runPlan.links());
+        replacements = new NodeReplacements(benchNetwork, runPlan.links(), progress);
+        injector = new FaultInjector(benchNetwork, members, meter, faultSwitches, replacements, runPlan.links());
     }
 
     RunRecord perform() throws TimeoutException, IOException {
@@ -305,6 +307,7 @@ final class BenchRun {
 
     /** Returns the nodes that did not recover, and with them any that died by themselves. */
     private List<NodeId> awaitRecovery(List<ExecutedFault> faults) {
+        Set<NodeId> notReplaced = replacements.finish();
         List<NodeId> struck = faults.stream()
                 .flatMap(fault -> fault.nodes().stream())
                 .distinct()
@@ -312,11 +315,10 @@ final class BenchRun {
         if (!struck.isEmpty()) {
             progress.accept("waiting for the " + struck.size() + " nodes that were struck to be ready");
         }
-        List<NodeId> late = network.isTrial()
-                ? network.notReady(network.genesis().nodes())
-                : network.awaitReady(struck, RECOVERY_TIMEOUT);
-        return network.genesis().nodes().stream()
-                .filter(node -> late.contains(node) || !network.mayBeRunning(node))
+        List<NodeId> late =
+                network.isTrial() ? network.notReady(network.nodes()) : network.awaitReady(struck, RECOVERY_TIMEOUT);
+        return network.nodes().stream()
+                .filter(node -> late.contains(node) || notReplaced.contains(node) || !network.mayBeRunning(node))
                 .toList();
     }
 
@@ -354,7 +356,7 @@ final class BenchRun {
     }
 
     private List<NodeId> runningExecutors() {
-        return network.genesis().execution().nodes().stream()
+        return network.epoch().execution().nodes().stream()
                 .filter(network::mayBeRunning)
                 .toList();
     }

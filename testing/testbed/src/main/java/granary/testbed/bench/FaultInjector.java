@@ -43,13 +43,16 @@ final class FaultInjector {
     private final Optional<LinkConditions> links;
     private final UsageMeter meter;
     private final FaultSwitches faultSwitches;
+    private final NodeReplacements replacements;
 
     FaultInjector(
             BenchNetwork benchNetwork,
             MemberClients members,
             UsageMeter meter,
             FaultSwitches faultSwitches,
+            NodeReplacements replacements,
             Optional<LinkConditions> links) {
+        this.replacements = replacements;
         this.members = members;
         this.links = links;
         this.benchNetwork = benchNetwork;
@@ -163,6 +166,11 @@ final class FaultInjector {
                 DiskImage.delete(network.dataDir(node));
                 DiskImage.copy(benchNetwork.olderDiskOf(node), network.dataDir(node));
             });
+        }
+
+        @Override
+        public void replace() {
+            replacements.request(node);
         }
 
         @Override

@@ -67,7 +67,7 @@ final class NodeSampler {
     /** Only the page of metrics has this figure. */
     private long unsentBytes(NodeReport report) {
         String name = "granary_link_queue_bytes ";
-        Optional<String> url = report.metricsUrl(network.genesis().seat(report.node()));
+        Optional<String> url = report.metricsUrl();
         if (url.isEmpty()) {
             return 0;
         }

@@ -9,7 +9,7 @@ import granary.client.keys.PaymentKeys;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.keys.KeyLog;
@@ -19,6 +19,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.SetupException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,7 @@ public final class ClientSession implements AutoCloseable {
         this.allowed = allowed;
         this.ledger = ledger;
         this.member = member;
-        verifier = new Verifier(ledger.genesis(), Ed25519.SCHEME);
+        verifier = ledger.verifier();
         floor = new RememberedFloor(ledger.dir());
         floorHeight = floor.height();
         runtime = new ClientRuntime(2);
@@ -82,7 +83,7 @@ public final class ClientSession implements AutoCloseable {
 
     /** Returns advice for the user about why the ledger may not have answered. */
     public static String advice(LedgerAccess ledger) {
-        return ledger.genesis().nodes().stream().noneMatch(ledger::mayBeRunning)
+        return ledger.epoch().nodes().stream().noneMatch(ledger::mayBeRunning)
                 ? "The ledger is not running; ./granary up resumes it."
                 : "./granary status shows whether each layer has its quorum.";
     }
@@ -138,9 +139,17 @@ public final class ClientSession implements AutoCloseable {
         return clients().flatMap(client -> client.obstacle().stream()).findFirst();
     }
 
+    /** The newest epoch that the folder or any of this session's clients knows of. */
+    public synchronized Epoch epoch() {
+        return clients()
+                .map(GranaryClient::epoch)
+                .max(Comparator.comparingLong(Epoch::number))
+                .orElseGet(ledger::epoch);
+    }
+
     public ProofBundle proofBundle(CommandDeadline deadline) {
         return new ProofBundle(
-                ledger.genesis(),
+                this::epoch,
                 key -> proven(deadline, (client, left) -> client.record(key, left))
                         .proof());
     }
@@ -258,7 +267,7 @@ public final class ClientSession implements AutoCloseable {
             return everywhere;
         }
         if (nearby == null) {
-            Set<NodeId> first = GranaryClient.firstChoices(ledger.genesis(), member);
+            Set<NodeId> first = GranaryClient.firstChoices(ledger.epoch(), member);
             boolean needsAllExecutors = !floorIsPresent;
             nearby = connect(node -> first.contains(node) || (needsAllExecutors && node.layer() == Layer.EXECUTION));
         }
@@ -274,7 +283,8 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
-        var client = GranaryClient.connect(runtime, verifier, member, ledger.clientKey(member), dialed.and(allowed));
+        var client = GranaryClient.connect(
+                runtime, ledger.directorySource(), member, ledger.clientKey(member), dialed.and(allowed));
         client.raiseFloor(Math.max(floorHeight, highestSeen()));
         return client;
     }

@@ -8,6 +8,8 @@ import granary.localnet.NodeReport;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Directory;
 import granary.runtime.OperatorClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,6 +82,16 @@ public record DemoLedgerAccess(LocalNetwork network) implements LedgerAccess {
     @Override
     public List<NodeReport> status() {
         return network.status();
+    }
+
+    @Override
+    public List<NodeReport> statusOf(Role guests) {
+        return network.statusOf(guests);
+    }
+
+    @Override
+    public Directory directory() {
+        return network.directory();
     }
 
     @Override

@@ -5,11 +5,19 @@ import granary.localnet.LocalNetwork;
 import granary.localnet.NodeReport;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Address;
+import granary.protocol.membership.Directory;
+import granary.protocol.verify.Verifier;
+import granary.runtime.DirectoryFile;
+import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A command's access to the network that {@code --dir} names, with every demonstration key or with one member's real
@@ -17,8 +25,13 @@ import java.util.List;
  */
 public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAccess, MemberLedgerAccess {
     static LedgerAccess open(Path dir) {
+        return open(dir, List.of());
+    }
+
+    /** @param contacts addresses of nodes, for a member whose folder knows of none that is still in use */
+    static LedgerAccess open(Path dir, List<Address> contacts) {
         return MemberFolder.exists(dir)
-                ? new MemberLedgerAccess(MemberFolder.open(dir))
+                ? new MemberLedgerAccess(MemberFolder.open(dir), contacts)
                 : new DemoLedgerAccess(LocalNetwork.open(dir));
     }
 
@@ -27,6 +40,22 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
     Genesis genesis();
 
     Path genesisFile();
+
+    /** The newest directory that this folder, or its operator's client, knows of. */
+    Directory directory();
+
+    default Epoch epoch() {
+        return directory().epoch();
+    }
+
+    default Verifier verifier() {
+        return directory().verifier();
+    }
+
+    /** What a client of this folder starts from. It keeps what it learns beside the genesis file. */
+    default DirectorySource directorySource() {
+        return new DirectorySource(directory(), Optional.of(DirectoryFile.beside(genesisFile())), List.of());
+    }
 
     /** Returns the member as which to connect for a command about this account. */
     int memberFor(long account);
@@ -53,6 +82,9 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
     boolean isOwnMember(int member);
 
     List<NodeReport> status();
+
+    /** Reports on the newcomers, or on the leavers. */
+    List<NodeReport> statusOf(Role guests);
 
     @Override
     void close();

@@ -4,13 +4,20 @@ import granary.client.sign.Wallet;
 import granary.client.trade.SafeText;
 import granary.localnet.NodeReport;
 import granary.member.ceremony.MemberFolder;
+import granary.member.charter.NewestDirectory;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
+import granary.protocol.membership.Address;
+import granary.protocol.membership.Directory;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,22 +26,28 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Access to a network that a ceremony founded, with one member's keys. This folder runs none of its nodes. */
 final class MemberLedgerAccess implements LedgerAccess {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(8);
+    /** Guests are asked after the seated nodes, when the links are up. A leaver that has been taken down always uses up this time. */
+    private static final Duration GUEST_TIMEOUT = Duration.ofSeconds(1);
+
     private static final int MAX_DETAIL_CHARS = 300;
 
     private final MemberFolder folder;
     private final Genesis genesis;
+    private final DirectorySource known;
     private final int self;
     private @Nullable ClientRuntime runtime;
     private @Nullable OperatorClient operator;
 
-    MemberLedgerAccess(MemberFolder folder) {
+    MemberLedgerAccess(MemberFolder folder, List<Address> contacts) {
         this.folder = folder;
         genesis = folder.genesis();
+        known = DirectorySource.besideGenesis(genesis, folder.genesisFile()).withContacts(contacts);
         self = folder.numberIn(genesis);
     }
 
@@ -88,7 +101,7 @@ final class MemberLedgerAccess implements LedgerAccess {
     public OperatorClient operator() {
         if (operator == null) {
             runtime = new ClientRuntime(1);
-            operator = OperatorClient.connect(runtime, genesis, folder.memberKey());
+            operator = OperatorClient.connect(runtime, known, folder.memberKey());
         }
         return operator;
     }
@@ -100,15 +113,41 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     @Override
     public boolean isOwn(NodeId node) {
-        return genesis.seat(node).member() == self;
+        return epoch().terms().seat(node).member() == self;
     }
 
     @Override
     public List<NodeReport> status() {
-        List<CompletableFuture<NodeReport>> reports = genesis.nodes().stream()
+        long before = epoch().number();
+        List<NodeReport> reports = ask(NodeId.class::isInstance, STATUS_TIMEOUT);
+        return NewestDirectory.inLineWith(NodeReport.memberships(reports), operator())
+                                .epoch()
+                                .number()
+                        == before
+                ? reports
+                : status();
+    }
+
+    @Override
+    public List<NodeReport> statusOf(Role guests) {
+        return ask(peer -> peer instanceof Guest guest && guest.role() == guests, GUEST_TIMEOUT);
+    }
+
+    @Override
+    public Directory directory() {
+        return operator == null ? known.directory() : operator.directory();
+    }
+
+    private List<NodeReport> ask(Predicate<Peer> wanted, Duration timeout) {
+        List<CompletableFuture<NodeReport>> reports = directory().nodes().entrySet().stream()
+                .filter(node -> wanted.test(node.getValue()))
                 .map(node -> operator()
-                        .status(node, STATUS_TIMEOUT)
-                        .handle((answer, _) -> report(genesis, node, answer).withRelease(answer, operator())))
+                        .status(node.getValue(), timeout)
+                        .handle((answer, _) -> report(
+                                        (NodeId) node.getValue().principal(),
+                                        directory().addressOf(node.getKey()),
+                                        answer)
+                                .withRelease(answer, operator())))
                 .toList();
         return reports.stream().map(CompletableFuture::join).toList();
     }
@@ -120,13 +159,14 @@ final class MemberLedgerAccess implements LedgerAccess {
         }
     }
 
-    static NodeReport report(Genesis genesis, NodeId node, @Nullable Status answer) {
+    static NodeReport report(NodeId node, Optional<Address> address, @Nullable Status answer) {
         Optional<NodeStatus> status = Optional.ofNullable(answer).map(Status::status);
         return new NodeReport(
                 node,
                 OptionalLong.empty(),
                 Optional.empty(),
-                HostAndPort.of(genesis.seat(node)).toString(),
+                address.map(at -> new HostAndPort(at.host(), at.port()).toString())
+                        .orElse(""),
                 status.map(told -> told.state().toString()).orElse(NodeReport.UNREACHABLE),
                 status.map(NodeStatus::height).orElse(0L),
                 status.map(told -> printable(told.detail())).orElse("it did not answer"),

@@ -212,7 +212,7 @@ public final class CeremonyCommand extends BaseCommand {
             return new LaneChoices(reservations, indices);
         }
 
-        private static int disperserIndex(String node) {
+        static int disperserIndex(String node) {
             if (node.equals("own")) {
                 return Capacity.OWN_LANE;
             }

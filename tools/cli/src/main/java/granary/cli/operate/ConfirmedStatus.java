@@ -3,9 +3,7 @@ package granary.cli.operate;
 import granary.cli.folder.LedgerAccess;
 import granary.localnet.NodeReport;
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.follow.LedgerTimeWait;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.verify.Verifier;
@@ -56,13 +54,14 @@ final class ConfirmedStatus {
     }
 
     private static Optional<BlockHeader> awaitExpiryOfPromises(LedgerAccess network) {
-        Genesis genesis = network.genesis();
-        var verifier = new Verifier(genesis, Ed25519.SCHEME);
-        long spanMillis = CutHorizon.longestPromiseMillis(genesis.timing());
+        // Asking brings the directory up to date.
+        var _ = network.status();
+        Verifier verifier = network.verifier();
+        long spanMillis = CutHorizon.longestPromiseMillis(verifier.epoch().timing());
         var passed = new CompletableFuture<Optional<BlockHeader>>();
         try (var runtime = new ClientRuntime(1)) {
             var _ = runtime.host(
-                    genesis,
+                    network.directorySource(),
                     network.clientKey(network.defaultMember()),
                     node -> node.layer() == Layer.ORDERING,
                     host -> new LedgerTimeWait(
@@ -82,6 +81,7 @@ final class ConfirmedStatus {
                 report.height(),
                 "it says that it is ready, but has not followed the chain to height " + height,
                 report.metrics(),
-                report.version());
+                report.version(),
+                report.membership());
     }
 }

@@ -2,8 +2,8 @@ package granary.cli.operate;
 
 import granary.localnet.NodeReport;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.FaultMargin;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import java.util.Comparator;
@@ -24,20 +24,20 @@ final class NetworkOverview {
 
     private static final String HEAD_TIME = "head_time_millis";
 
-    private final Genesis genesis;
+    private final Epoch epoch;
     private final List<NodeReport> reports;
     private final Set<NodeId> convicted;
     private final long height;
     private final long timeMillis;
 
     /** For a caller that only waits for nodes to start, and so has asked for no evidence. */
-    NetworkOverview(Genesis genesis, List<NodeReport> reports) {
-        this(genesis, reports, Set.of());
+    NetworkOverview(Epoch epoch, List<NodeReport> reports) {
+        this(epoch, reports, Set.of());
     }
 
-    NetworkOverview(Genesis genesis, List<NodeReport> reports, Set<NodeId> convicted) {
+    NetworkOverview(Epoch epoch, List<NodeReport> reports, Set<NodeId> convicted) {
         this.convicted = convicted;
-        this.genesis = genesis;
+        this.epoch = epoch;
         this.reports = reports;
         height = reached(NodeReport::height);
         timeMillis = reached(report -> report.metrics().getOrDefault(HEAD_TIME, 0L));
@@ -50,7 +50,7 @@ final class NetworkOverview {
     List<FaultMargin> margins() {
         return Stream.of(Layer.values())
                 .map(layer -> new FaultMargin(
-                        genesis.committee(layer),
+                        epoch.committee(layer),
                         of(layer).filter(this::isWell).count(),
                         of(layer)
                                 .filter(report -> report.isWorking() && !isBehind(report) && !isConvicted(report))
@@ -116,7 +116,7 @@ final class NetworkOverview {
                         .filter(NodeReport::hasAnswered)
                         .map(measure::applyAsLong)
                         .sorted(Comparator.reverseOrder())
-                        .skip(genesis.committee(layer).faults()))
+                        .skip(epoch.committee(layer).faults()))
                 .max(Comparator.naturalOrder())
                 .orElseGet(() -> reports.stream()
                         .filter(NodeReport::hasAnswered)

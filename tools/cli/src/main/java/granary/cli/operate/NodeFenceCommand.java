@@ -77,7 +77,7 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
             throw new SetupException("--genesis and --data go together");
         }
         try (LocalNetwork network = LocalNetwork.open(common.dir())) {
-            if (!network.genesis().ordering().has(node.index())) {
+            if (!network.nodes().contains(node)) {
                 throw new SetupException("this network has no " + node);
             }
             return new StoppedNode(network.genesis(), node, network.dataDir(node));

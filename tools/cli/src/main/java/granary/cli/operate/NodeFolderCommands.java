@@ -1,5 +1,6 @@
 package granary.cli.operate;
 
+import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
@@ -16,8 +17,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * The {@code node create} and {@code node replace} commands make a node's folder from a member's. They are two commands
- * so that neither is a default.
+ * The {@code node create}, {@code node replace} and {@code node join} commands make a node's folder from a member's. They are
+ * separate commands so that none is a default.
  */
 final class NodeFolderCommands {
     private NodeFolderCommands() {}
@@ -71,12 +72,47 @@ final class NodeFolderCommands {
         @Mixin
         Wanted wanted;
 
+        @Mixin
+        DirectoryOptions directory;
+
+        /** An orderer with an old directory would ask an ended committee for its fence. But a recovery needs folders while no node runs. */
         @Override
         public Integer call() {
+            var _ = MemberFolder.open(common.dir());
+            try (LedgerAccess ledger = directory.open(common)) {
+                if (DirectoryOptions.tryToFetch(ledger).isEmpty()) {
+                    common.progress(
+                            "No node answered, so the folder is made for epoch %d. If a later one has begun, put another member's file 'directory' in it."
+                                    .formatted(ledger.epoch().number()));
+                }
+            }
             NodeFolder folder = wanted.folder(common);
             folder.replace();
             return wanted.report(
                     common, folder, "It will recover from its peers. The old machine must never run it again.");
+        }
+    }
+
+    @Command(name = "join", description = "Make the folder of a member's node that a pending amendment would seat.")
+    static final class Join extends BaseCommand implements Callable<Integer> {
+        @Mixin
+        Wanted wanted;
+
+        @Mixin
+        DirectoryOptions directory;
+
+        @Override
+        public Integer call() {
+            MemberFolder owner = MemberFolder.open(common.dir());
+            try (LedgerAccess ledger = directory.open(common)) {
+                var _ = DirectoryOptions.fetch(ledger);
+                NodeFolder folder = NodeFolder.ofNewcomer(owner, wanted.node, wanted.out, wanted.sharedMachine);
+                folder.replace();
+                return wanted.report(
+                        common,
+                        folder,
+                        "It takes its seat once it has caught up. Keep any leaver running until that has retired.");
+            }
         }
     }
 }

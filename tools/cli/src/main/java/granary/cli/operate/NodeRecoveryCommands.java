@@ -11,7 +11,6 @@ import granary.ordering.vote.FinalitySurvey;
 import granary.ordering.vote.JointRecovery;
 import granary.ordering.vote.JointRecovery.Plan;
 import granary.protocol.chain.ChainSegment;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -105,7 +104,9 @@ final class NodeRecoveryCommands {
             try (LedgerAccess network = LedgerAccess.open(common.dir())) {
                 Genesis genesis = network.genesis();
                 List<JointRecovery.Report> reports = reportsIn(files, genesis);
-                var verifier = new Verifier(genesis, Ed25519.SCHEME);
+                // Asking brings the directory up to date.
+                var _ = network.status();
+                Verifier verifier = network.verifier();
                 FinalitySurvey survey = new LogSurveyor(network.operator(), verifier).survey();
                 Plan.FenceThrough plan = allowed(JointRecovery.plan(verifier, reports, survey));
                 ChainSegment base = survey.base();
@@ -152,9 +153,9 @@ final class NodeRecoveryCommands {
             List<JointRecovery.Report> reports = reportsIn(files, genesis);
             Plan.FenceThrough plan = allowed(
                     survey == null
-                            ? JointRecovery.plan(genesis.ordering(), reports)
+                            ? JointRecovery.plan(orderer.verifier().epoch().ordering(), reports)
                             : JointRecovery.plan(
-                                    new Verifier(genesis, Ed25519.SCHEME),
+                                    orderer.verifier(),
                                     reports,
                                     FinalitySurveyFile.read(genesis, reports, Instant.now(), survey)));
             JointRecovery.Report own = reports.stream()
@@ -190,18 +191,22 @@ final class NodeRecoveryCommands {
         };
     }
 
-    private record StoppedOrderer(NodeFiles files, Genesis genesis, NodeId node) {
+    private record StoppedOrderer(NodeFiles files, Verifier verifier, NodeId node) {
         static StoppedOrderer configuredIn(Path config) {
             NodeFiles files = NodeConfig.read(config).files();
             NodeIdentity identity = files.identity();
-            if (identity.self().layer() != Layer.ORDERING) {
-                throw new SetupException(identity.self() + " is no orderer, and has no part in this");
+            if (identity.self().layer() != Layer.ORDERING || !identity.isSeated()) {
+                throw new SetupException(identity.self() + " is no seated orderer, and has no part in this");
             }
-            return new StoppedOrderer(files, identity.genesis(), identity.self());
+            return new StoppedOrderer(files, identity.verifier(), identity.self());
+        }
+
+        Genesis genesis() {
+            return verifier.genesis();
         }
 
         JointRecovery.Report report() {
-            return read(disk -> JointRecovery.Report.of(genesis, node, disk, stampInMark()));
+            return read(disk -> JointRecovery.Report.of(verifier.epoch(), node, disk, stampInMark()));
         }
 
         /**
@@ -213,9 +218,9 @@ final class NodeRecoveryCommands {
             boolean inMark = read(this::abandonInMark);
             boolean inData = read(JointRecovery::isArmed);
             if (inData) {
-                new StoppedNode(genesis, node, files.dataDir()).amend(JointRecovery.disarming(new SecureRandom()));
+                new StoppedNode(genesis(), node, files.dataDir()).amend(JointRecovery.disarming(new SecureRandom()));
             }
-            if (files.voteMark(genesis.network(), node).machineRemembersRecovery()) {
+            if (files.voteMark(genesis().network(), node).machineRemembersRecovery()) {
                 throw new SetupException("cannot make sure that the earlier recovery of " + node
                         + " is off, since this machine's note of it could not be replaced. Do not start the node."
                         + " Make /dev/shm writable, and report again");
@@ -230,7 +235,7 @@ final class NodeRecoveryCommands {
                 writeMark(JointRecovery.freshStamp(new SecureRandom()));
                 return true;
             }
-            boolean elsewhere = files.voteMark(genesis.network(), node).machineRemembersRecovery();
+            boolean elsewhere = files.voteMark(genesis().network(), node).machineRemembersRecovery();
             if (elsewhere) {
                 writeMark(marked);
             }
@@ -260,7 +265,7 @@ final class NodeRecoveryCommands {
          */
         private Stamp stampInMark() {
             var random = new SecureRandom();
-            return files.voteMark(genesis.network(), node)
+            return files.voteMark(genesis().network(), node)
                     .readOrReplace(JointRecovery.freshStamp(random), new Stamp(random.nextLong(), 1));
         }
 
@@ -270,8 +275,8 @@ final class NodeRecoveryCommands {
          */
         void fence(JointRecovery.Report reported, Plan.FenceThrough plan) {
             Stamp fresh = JointRecovery.stampAfter(reported.marked(), plan);
-            new StoppedNode(genesis, node, files.dataDir())
-                    .amend(read(disk -> JointRecovery.writes(genesis, node, disk, plan, fresh)));
+            new StoppedNode(genesis(), node, files.dataDir())
+                    .amend(read(disk -> JointRecovery.writes(genesis(), node, disk, plan, fresh)));
             var note = new RecoveryNote(files, node);
             if (plan.survey() != null) {
                 note.write();
@@ -282,7 +287,7 @@ final class NodeRecoveryCommands {
 
         private void writeMark(Stamp stamp) {
             try {
-                files.voteMark(genesis.network(), node).write(stamp);
+                files.voteMark(genesis().network(), node).write(stamp);
             } catch (DiskFailedException e) {
                 throw new SetupException(String.valueOf(e.getMessage()), e);
             }

@@ -45,7 +45,7 @@ final class NodeStartCommand extends BaseCommand implements Callable<Integer> {
                     !network.start(List.of(node), network.nodeProgram()).isEmpty();
             NodeReport report = firstAnswer(network, node);
             common.print(
-                    StatusCommand.asJson(network.genesis(), report, false),
+                    StatusCommand.asJson(network.epoch().terms(), report, false),
                     "%s %s as process %d, and is %s. %s"
                             .formatted(
                                     node,

@@ -5,15 +5,14 @@ import granary.client.answer.Answer;
 import granary.localnet.DemoKeys;
 import granary.localnet.LocalNetwork;
 import granary.protocol.codec.Bytes;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -41,10 +40,10 @@ final class SmokeTransfer {
         Transaction transaction =
                 Transaction.signTogether(genesis, List.of(body), signers).getFirst();
         int member = DemoKeys.memberOf(HERE);
-        var verifier = new Verifier(genesis, Ed25519.SCHEME);
+        var known = DirectorySource.of(network.directory());
         try (var runtime = new ClientRuntime(1);
                 var client = GranaryClient.connect(
-                        runtime, verifier, member, network.keys().memberClient(member))) {
+                        runtime, known, member, network.keys().memberClient(member))) {
             return client.submit(transaction, TIMEOUT).join();
         }
     }

@@ -47,7 +47,7 @@ final class StartupWatcher {
         Duration patience = storageReady ? WAIT_FOR_STRAGGLERS.plus(WAIT_FOR_OLD_PROMISES) : WAIT_FOR_STRAGGLERS;
         Instant nextReport = Instant.now().plus(BETWEEN_REPORTS);
         while (Instant.now().isBefore(deadline)) {
-            List<NodeReport> reports = network.status(network.genesis().nodes(), EACH_ANSWER);
+            List<NodeReport> reports = network.status(network.nodes(), EACH_ANSWER);
             for (NodeReport report : reports) {
                 if (report.isStopped()) {
                     throw failureOf(network, report.node());
@@ -56,7 +56,7 @@ final class StartupWatcher {
             if (reports.stream().allMatch(report -> hasStarted(report, storageReady))) {
                 return;
             }
-            List<FaultMargin> margins = new NetworkOverview(network.genesis(), reports).margins();
+            List<FaultMargin> margins = new NetworkOverview(network.epoch(), reports).margins();
             Instant now = Instant.now();
             if (margins.stream().allMatch(FaultMargin::hasQuorum)) {
                 deadline = Collections.min(List.of(deadline, now.plus(patience)));

@@ -5,7 +5,8 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.localnet.NodeReport;
 import granary.protocol.genesis.FaultMargin;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Terms;
+import granary.protocol.message.MembershipStatus;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,11 +77,13 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                     return ExitCode.UNKNOWN;
                 }
                 List<NodeReport> reports = answered.get();
-                var overview = new NetworkOverview(network.genesis(), reports, Convictions.in(network, reports));
+                var overview = new NetworkOverview(network.epoch(), reports, Convictions.in(network, reports));
                 Map<String, Object> status = asJson(network, reports, overview, metrics);
                 ClockComparison.warning(reports).ifPresent(common::progress);
+                var change = new EpochChange(network, reports);
+                status.putAll(change.asJson(metrics));
                 status.put("asked_at_ms", asked.toEpochMilli());
-                common.print(status, forPeople(network, reports, overview));
+                common.print(status, forPeople(network, reports, overview, change));
                 if (everySeconds <= 0) {
                     return ExitCode.DONE;
                 }
@@ -103,7 +106,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         status.put(
                 "nodes",
                 reports.stream()
-                        .map(report -> asJson(network.genesis(), report, withMetrics))
+                        .map(report -> asJson(network.epoch().terms(), report, withMetrics))
                         .toList());
         status.put(
                 "layers", overview.margins().stream().map(StatusCommand::asJson).toList());
@@ -119,20 +122,25 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                         .filter(overview::isConvicted)
                         .map(report -> report.node().toString())
                         .toList());
+        status.put("epoch", network.epoch().number());
         status.put("genesis", network.genesisFile().toString());
         status.putAll(GatewayCommand.asJson(network.dir()));
         return status;
     }
 
-    static Map<String, @Nullable Object> asJson(Genesis genesis, NodeReport report, boolean withMetrics) {
+    static Map<String, @Nullable Object> asJson(Terms terms, NodeReport report, boolean withMetrics) {
         var node = new LinkedHashMap<String, @Nullable Object>();
         node.put("layer", report.node().layer().toString());
         node.put("index", report.node().index());
         node.put("pid", report.pid().isPresent() ? report.pid().getAsLong() : null);
         node.put("data_dir", report.dataDir().map(Path::toString).orElse(null));
         node.put("address", report.address());
+        node.put("key", terms.seat(report.node()).key().toString());
+        node.put("epoch", report.membership().map(MembershipStatus::epoch).orElse(null));
+        node.put("role", report.membership().map(told -> told.role().toString()).orElse(null));
+        node.put("complete", report.membership().map(MembershipStatus::complete).orElse(null));
         node.put("version", report.version().orElse(null));
-        node.put("metrics", report.metricsUrl(genesis.seat(report.node())).orElse(null));
+        node.put("metrics", report.metricsUrl().orElse(null));
         node.put("state", report.state());
         node.put("height", report.height());
         node.put("intact_height", report.isReady() ? report.height() : null);
@@ -160,23 +168,26 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         var groups = new ArrayList<Object>();
         network.status().stream()
                 .filter(report -> network.isOwn(report.node()))
-                .forEach(report -> report.metricsUrl(network.genesis().seat(report.node()))
+                .forEach(report -> report.metricsUrl()
                         .ifPresent(url -> groups.add(new TreeMap<>(Map.of(
                                 "targets", List.of(URI.create(url).getAuthority()),
                                 "labels", Map.of("instance", report.node().toString()))))));
         return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(groups) + "\n";
     }
 
-    private String forPeople(LedgerAccess network, List<NodeReport> reports, NetworkOverview overview) {
+    private String forPeople(
+            LedgerAccess network, List<NodeReport> reports, NetworkOverview overview, EpochChange change) {
         if (reports.stream().allMatch(NodeReport::isStopped)) {
             return "The ledger in " + network.dir() + " is not running. ./granary up resumes it.";
         }
         var nodes = new NodeList(overview, reports);
         var lines = new ArrayList<String>();
-        lines.add("The ledger in %s is at height %,d.%n".formatted(network.dir(), overview.height()));
+        lines.add("The ledger in %s is at height %,d, in epoch %d.%n"
+                .formatted(network.dir(), overview.height(), network.epoch().number()));
         overview.margins().forEach(margin -> lines.add("  " + overview.inWords(margin)));
         lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
         lines.add("A ready node is intact through its height.");
+        lines.addAll(change.inWords());
         GatewayCommand.forPeople(network.dir()).ifPresent(gateway -> lines.add("\n" + gateway));
         return String.join("\n", lines);
     }

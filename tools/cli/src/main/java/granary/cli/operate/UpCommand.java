@@ -79,6 +79,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             }
             List<NodeId> nodes = network.hosted();
             int started = network.start(nodes, network.nodeProgram()).size();
+            network.startGuests(network.nodeProgram());
             if (network.isTrial() && !nodes.isEmpty()) {
                 return reportHost(network, started);
             }
@@ -159,7 +160,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
     private int report(LocalNetwork network, Answer first) {
         List<NodeReport> reports = network.status();
         var access = new DemoLedgerAccess(network);
-        var overview = new NetworkOverview(network.genesis(), reports, Convictions.in(access, reports));
+        var overview = new NetworkOverview(network.epoch(), reports, Convictions.in(access, reports));
         String margins = overview.margins().stream()
                 .map(margin -> "  " + overview.inWords(margin))
                 .collect(Collectors.joining("\n", "\n\n", "\n\n"));

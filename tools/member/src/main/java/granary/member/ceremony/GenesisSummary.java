@@ -48,8 +48,8 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
                 .map(GenesisSummary::aboutLayer)
                 .forEach(lines::add);
         proposal.accounts().assets().forEach(asset -> lines.add(aboutAsset(asset, holdings)));
-        lines.add("There are %,d founding accounts. No member or node can be added later."
-                .formatted(genesis.accounts().count()));
+        lines.add(
+                "There are %,d founding accounts.".formatted(genesis.accounts().count()));
         lines.add("A transfer may run from %,d ms before its id's time until %,d ms after. A batch lives %,d ms."
                 .formatted(
                         genesis.timing().idSkewMillis(),

@@ -6,6 +6,8 @@ import granary.custody.KeyFiles.NewKey;
 import granary.custody.KeyFolder;
 import granary.custody.KeyProtection;
 import granary.member.accounts.FoundingHoldings;
+import granary.member.node.HostAndPort;
+import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * description.json             public
  * signature.json               public, once it has signed
  * genesis.json, accounts.bin   once it has joined
+ * directory                    public: the handovers and addresses that its commands have learnt
  * </pre>
  */
 public final class MemberFolder {
@@ -189,6 +192,27 @@ public final class MemberFolder {
     public int numberIn(Genesis genesis) {
         return GenesisProposal.holderOf(memberKey().publicKey(), genesis)
                 .orElseThrow(() -> new SetupException("the owner of " + dir + " is not a member of this network"));
+    }
+
+    /** Makes and keeps the key of a node that this member offers for a seat. */
+    public SignedAddress newNodeAt(HostAndPort address) {
+        Genesis genesis = genesis();
+        byte[] seed = KeyFile.newSecret();
+        Signer key = SecretFiles.signer(seed);
+        try {
+            if (Files.notExists(nodes())) {
+                SecretFiles.createFolder(nodes());
+            }
+            KeyFile.create(nodeKeyFile(key.publicKey()), seed);
+            Folders.sync(nodes());
+        } catch (IOException e) {
+            throw new SetupException("cannot make a key in " + nodes() + ": " + e, e);
+        }
+        return SignedAddress.sign(genesis, key, 1, address.host(), address.port());
+    }
+
+    public boolean hasNodeKey(PublicKey key) {
+        return Files.exists(nodeKeyFile(key));
     }
 
     Path nodeKeyFile(PublicKey key) {

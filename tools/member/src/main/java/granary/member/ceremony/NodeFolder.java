@@ -2,12 +2,17 @@ package granary.member.ceremony;
 
 import granary.execution.index.IndexMode;
 import granary.member.node.NodeConfig;
+import granary.protocol.charter.Amendment;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Terms;
+import granary.protocol.membership.Directory;
 import granary.protocol.register.AccountsFile;
+import granary.runtime.DirectoryFile;
+import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
@@ -17,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * Makes the folder that one node runs from, with no key in it but that node's.
@@ -31,24 +37,48 @@ public final class NodeFolder {
 
     private final MemberFolder owner;
     private final Genesis genesis;
+    private final Directory directory;
     private final NodeId node;
     private final PublicKey key;
     private final Path dir;
     private final boolean sharedMachine;
     private final IndexMode indexing;
 
+    /** Prepares the folder of the node that has the seat in the newest epoch that the owner knows of. */
     public NodeFolder(MemberFolder owner, NodeId node, Path dir, boolean sharedMachine) {
+        this(owner, directory -> directory.epoch().terms(), node, dir, sharedMachine);
+    }
+
+    private NodeFolder(
+            MemberFolder owner, Function<Directory, Terms> chosen, NodeId node, Path dir, boolean sharedMachine) {
         this.owner = owner;
         this.node = node;
         this.dir = dir;
         this.sharedMachine = sharedMachine;
         genesis = owner.genesis();
-        indexing = IndexMode.suggestedFor(node, genesis);
-        List<NodeId> own = GenesisProposal.nodesOf(genesis, owner.numberIn(genesis));
+        directory = DirectorySource.besideGenesis(genesis, owner.genesisFile()).directory();
+        Terms terms = chosen.apply(directory);
+        indexing = IndexMode.suggestedFor(node, directory.epoch());
+        int member = owner.numberIn(genesis);
+        List<NodeId> own = terms.seated().stream()
+                .filter(seat -> terms.seat(seat).member() == member)
+                .toList();
         if (!own.contains(node)) {
             throw new SetupException(node + " is not yours. Your nodes are " + own);
         }
-        key = genesis.seat(node).key();
+        key = terms.seat(node).key();
+    }
+
+    /** Prepares the folder of the node that the pending amendment would give the seat. */
+    public static NodeFolder ofNewcomer(MemberFolder owner, NodeId node, Path dir, boolean sharedMachine) {
+        Function<Directory, Terms> next = directory -> directory
+                .amendment()
+                .map(Amendment::terms)
+                .filter(terms -> terms.newcomersSince(directory.epoch().terms()).contains(node))
+                .orElseThrow(() -> new SetupException(
+                        "no pending amendment has a newcomer for %s. It must first be submitted with enough signatures"
+                                .formatted(node)));
+        return new NodeFolder(owner, next, node, dir, sharedMachine);
     }
 
     public Path configFile() {
@@ -63,7 +93,7 @@ public final class NodeFolder {
         make(true);
     }
 
-    /** Makes a folder for a node whose machine or disk is gone. The node starts empty, and recovers before it signs. */
+    /** Makes a folder for a newcomer, or for a node whose machine or disk is gone. The node starts empty, and recovers before it signs. */
     public void replace() {
         make(false);
     }
@@ -76,10 +106,8 @@ public final class NodeFolder {
             var files = new NodeFiles(
                     dir.resolve(FILES.genesisFile()), dir.resolve(FILES.keyFile()), dir.resolve(FILES.dataDir()));
             Files.createDirectory(files.dataDir());
-            if (node.layer() != Layer.STORAGE) {
-                // Under its systemd unit, a node cannot make this folder itself.
-                Files.createDirectory(files.voteMarkFile(node).resolveSibling(""));
-            }
+            // Under its systemd unit, a node cannot make this folder itself.
+            Files.createDirectory(files.keptDirectoryFile().resolveSibling(""));
             if (neverRun) {
                 files.create(genesis, node);
             }
@@ -97,6 +125,9 @@ public final class NodeFolder {
     private void copyPublicFiles() throws IOException {
         Path genesisFile = dir.resolve(FILES.genesisFile());
         PublicFiles.write(genesisFile, Files.readAllBytes(owner.genesisFile()));
+        if (!directory.isEmpty()) {
+            DirectoryFile.write(DirectoryFile.beside(genesisFile), directory);
+        }
         if (node.layer() == Layer.EXECUTION) {
             PublicFiles.write(
                     GenesisFile.accountsBeside(genesisFile),

@@ -21,8 +21,8 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Reads and writes the ceremony's files that members hand each other. Input is untrusted, and writes are atomic. */
-final class PublicFiles {
+/** Reads and writes the files that members hand each other. Input is untrusted, and writes are atomic. */
+public final class PublicFiles {
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -34,7 +34,7 @@ final class PublicFiles {
 
     private PublicFiles() {}
 
-    static <D, T> T readJson(Path file, String what, Class<D> shape, Function<D, T> check) {
+    public static <D, T> T readJson(Path file, String what, Class<D> shape, Function<D, T> check) {
         String refusal = file + " is not a usable " + what + ": ";
         try {
             D document = JSON.readValue(Files.readAllBytes(file), shape);
@@ -51,7 +51,7 @@ final class PublicFiles {
         }
     }
 
-    static void writeJson(Path file, Object document) {
+    public static void writeJson(Path file, Object document) {
         write(file, JSON.writeValueAsString(document) + "\n");
     }
 
@@ -67,15 +67,15 @@ final class PublicFiles {
         }
     }
 
-    static PublicKey key(String hex) {
+    public static PublicKey key(String hex) {
         return PublicKey.of(bytes(hex, PublicKey.BYTES, "a public key"));
     }
 
-    static Signature signature(String hex) {
+    public static Signature signature(String hex) {
         return Signature.of(bytes(hex, Signature.BYTES, "a signature"));
     }
 
-    static byte[] bytes(String hex, int length, String what) {
+    public static byte[] bytes(String hex, int length, String what) {
         MalformedException.require(
                 hex.length() == 2 * length && hex.chars().allMatch(HexFormat::isHexDigit),
                 what + " must be " + 2 * length + " hexadecimal digits");

@@ -17,6 +17,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.testbed.bench.fault.FaultSwitches;
 import granary.testbed.bench.fault.Faultable;
 import granary.testbed.bench.fault.FaultedMember;
@@ -78,7 +79,7 @@ public final class MemberClients implements AutoCloseable {
         SigningMode signing =
                 network.plan().signing() == NetworkPlan.Signing.EACH ? SigningMode.EACH : SigningMode.SHARED;
         for (int member : share.members()) {
-            var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
+            var verifier = new Verifier(network.epoch(), Ed25519.SCHEME);
             Signer key = network.keys().memberClient(member);
             boolean lies = liars.contains(member);
             faulted.add(new FaultedMember(
@@ -86,7 +87,10 @@ public final class MemberClients implements AutoCloseable {
                     lies ? Optional.of(new AdversaryIdentity(new MemberId(member), key, verifier)) : Optional.empty(),
                     faultSwitches));
             clients.add(GranaryClient.connect(
-                    (lies ? liarsRuntime : runtime).with(faulted.getLast()), verifier, member, key));
+                    (lies ? liarsRuntime : runtime).with(faulted.getLast()),
+                    DirectorySource.of(network.directory()),
+                    member,
+                    key));
             queues.add(new SigningQueue(network.genesis(), signing, transactionBytes, signingThreads));
             spareBesideAKey.ifPresent(spareBytes -> keyed.add(new KeyedSigning(
                     network.dir().resolve("bench-key-cache"),

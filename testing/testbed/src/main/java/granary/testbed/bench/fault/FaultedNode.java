@@ -19,7 +19,9 @@ public final class FaultedNode implements Faultable {
     @Override
     public void begin(FaultAction action) {
         strike(action);
-        if (action == NodeFault.WIPE) {
+        if (action == NodeFault.REPLACE) {
+            controls.replace();
+        } else if (action == NodeFault.WIPE) {
             controls.emptyDisk();
         } else if (action == NodeFault.ROLLBACK) {
             controls.restoreOlderDisk();
@@ -35,6 +37,7 @@ public final class FaultedNode implements Faultable {
         }
         switch (action) {
             case NodeFault.KILL, NodeFault.WIPE, NodeFault.ROLLBACK -> controls.kill();
+            case NodeFault.REPLACE -> {}
             case NodeFault.PAUSE -> {
                 if (!wasPaused) {
                     controls.pause();
@@ -54,6 +57,7 @@ public final class FaultedNode implements Faultable {
         }
         switch (action) {
             case NodeFault.KILL, NodeFault.WIPE, NodeFault.ROLLBACK -> restart();
+            case NodeFault.REPLACE -> {}
             case NodeFault.PAUSE -> {
                 if (!isPaused()) {
                     controls.resume();
@@ -81,7 +85,7 @@ public final class FaultedNode implements Faultable {
         }
         var switches = new TreeSet<String>();
         for (FaultAction action : open) {
-            if (!(action instanceof LinkFault)) {
+            if (!(action instanceof LinkFault) && action != NodeFault.REPLACE) {
                 switches.add(action instanceof LieFault(var tactic) ? tactic.switchName() : action.word());
             }
         }

@@ -17,6 +17,9 @@ public interface NodeControls {
 
     void restoreOlderDisk();
 
+    /** Only begins the replacement, so that other faults can strike meanwhile. */
+    void replace();
+
     void setSwitches(SortedSet<String> switches);
 
     /** Takes all the faults that are open. It works on a node that is paused or down too. */

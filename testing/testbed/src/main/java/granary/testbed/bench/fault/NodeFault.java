@@ -8,7 +8,9 @@ public enum NodeFault implements FaultAction {
     WIPE,
     ROLLBACK,
     PAUSE,
-    ISOLATE;
+    ISOLATE,
+    /** A charter gives the seat to a new node with an empty disk. It takes as long as it takes, whatever the fault's duration. */
+    REPLACE;
 
     @Override
     public String word() {

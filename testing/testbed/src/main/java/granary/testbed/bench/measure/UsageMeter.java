@@ -54,7 +54,7 @@ public final class UsageMeter {
     public UsageMeter(LocalNetwork network, Supplier<Map<String, Long>> clientMetrics) {
         this.network = network;
         this.clientMetrics = clientMetrics;
-        for (NodeId node : network.genesis().nodes()) {
+        for (NodeId node : network.epoch().nodes()) {
             nodes.put(node, new Gauges(node.toString(), node.layer().toString()));
         }
     }

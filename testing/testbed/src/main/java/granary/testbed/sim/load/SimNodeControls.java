@@ -1,5 +1,6 @@
 package granary.testbed.sim.load;
 
+import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultAction;
 import granary.testbed.bench.fault.NodeControls;
 import granary.testbed.sim.SimAdversary;
@@ -71,6 +72,11 @@ final class SimNodeControls implements NodeControls {
     @Override
     public void restoreOlderDisk() {
         node.replaceDisk(olderDisk);
+    }
+
+    @Override
+    public void replace() {
+        throw new SetupException("only 'bench' can replace a node by a faults file");
     }
 
     @Override

@@ -156,6 +156,11 @@ class FaultScheduleTest {
         }
 
         @Override
+        public void replace() {
+            done.add("replace");
+        }
+
+        @Override
         public void setLink(List<FaultAction> open) {
             LinkConditions link = LinkFault.applied(open, LinkConditions.parse("40:200"));
             done.add(link.delayMicros() / 1000 + " ms, " + link.megabits() + " Mbit/s");

@@ -1,0 +1,328 @@
+package granary.cli.operate;
+
+import granary.cli.folder.LedgerAccess;
+import granary.cli.folder.ProtectionOptions;
+import granary.cli.terminal.BaseCommand;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.TimeoutOption;
+import granary.client.trade.SafeText;
+import granary.client.trade.TradeException;
+import granary.custody.KeyFiles;
+import granary.member.ceremony.MemberFolder;
+import granary.member.charter.AmendmentDraft;
+import granary.member.charter.Newcomer;
+import granary.member.node.HostAndPort;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.Charter;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Terms;
+import granary.runtime.disk.AtomicFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code charter} commands are the steps by which members that keep their own keys change a running network. */
+@Command(
+        name = "charter",
+        description =
+                "Change a network's nodes, capacity or governance keys while it runs. The steps are listed in order.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            CharterCommand.GovernanceKey.class,
+            CharterCommand.Offer.class,
+            CharterDraftCommand.class,
+            CharterCommand.Read.class,
+            CharterCommand.Sign.class,
+            CharterCommand.Submit.class,
+            CharterCommand.Fetch.class
+        })
+public final class CharterCommand extends BaseCommand {
+
+    @Command(
+            name = "key",
+            description =
+                    "Each member, on a machine that stays offline: make a governance key, and print its public half.")
+    static final class GovernanceKey extends BaseCommand implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "Where the private key goes.")
+        Path file;
+
+        @Mixin
+        ProtectionOptions protection;
+
+        @Override
+        public Integer call() {
+            String key = KeyFiles.create(file, protection.chosen()).publicKey().toString();
+            common.print(Map.of("key", key), key);
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "newcomer",
+            description = "A new node's owner: make its key in --dir, and a public description for the drafter.")
+    static final class Offer extends BaseCommand implements Callable<Integer> {
+        @Parameters(paramLabel = "LAYER:INDEX", description = "The seat that it is to have.")
+        NodeId seat;
+
+        @Option(
+                names = "--address",
+                required = true,
+                paramLabel = "HOST:PORT",
+                description = "Where the others will reach it.")
+        String address;
+
+        @Option(names = "--out", required = true, paramLabel = "FILE", description = "Where to write the description.")
+        Path out;
+
+        @Override
+        public Integer call() {
+            MemberFolder folder = MemberFolder.open(common.dir());
+            Genesis genesis = folder.genesis();
+            AtomicFile.requireWritable(out);
+            var newcomer = new Newcomer(seat, folder.numberIn(genesis), folder.newNodeAt(HostAndPort.parse(address)));
+            newcomer.write(out, genesis);
+            String key = newcomer.address().key().toString();
+            common.print(
+                    new TreeMap<>(Map.of("node", seat.toString(), "key", key)),
+                    "The new key for %s is%n  %s%nSend %s to whoever drafts, and tell the other members that key yourself."
+                            .formatted(seat, key, out));
+            return ExitCode.DONE;
+        }
+    }
+
+    /** A step that needs no network. */
+    abstract static class OnDraft extends BaseCommand implements Callable<Integer> {
+        @Parameters(paramLabel = "AMENDMENT", description = "The file that 'charter draft' wrote.")
+        Path file;
+
+        @Option(
+                names = "--genesis",
+                paramLabel = "FILE",
+                description = "Your own copy of genesis (default: the one in --dir).")
+        @Nullable
+        Path genesisFile;
+
+        @Override
+        public Integer call() {
+            Genesis genesis = GenesisFile.readAgreed(Objects.requireNonNullElseGet(
+                    genesisFile, () -> common.dir().resolve("genesis.json")));
+            AmendmentDraft draft = AmendmentDraft.read(file, genesis);
+            Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis());
+            return refusal.isPresent() ? refused(common, refusal.get()) : take(draft);
+        }
+
+        abstract int take(AmendmentDraft draft);
+    }
+
+    @Command(name = "read", description = "Each member: check an amendment, and read what it changes in plain words.")
+    static final class Read extends OnDraft {
+        @Override
+        int take(AmendmentDraft draft) {
+            List<String> warnings =
+                    MemberFolder.exists(common.dir()) ? strangersIn(draft, MemberFolder.open(common.dir())) : List.of();
+            Map<String, Object> json = asJson(draft);
+            json.put("warnings", warnings);
+            common.print(
+                    json,
+                    draft.summary().inWords()
+                            + warnings.stream()
+                                    .map(warning -> "\nWARNING: " + warning + ".")
+                                    .collect(Collectors.joining()));
+            return ExitCode.DONE;
+        }
+
+        /** A drafter could put a key of its own under another member's name. */
+        private static List<String> strangersIn(AmendmentDraft draft, MemberFolder folder) {
+            int self = folder.numberIn(draft.verifier().genesis());
+            Terms next = draft.charter().terms();
+            return next.newcomersSince(draft.verifier().epoch().terms()).stream()
+                    .filter(node -> next.seat(node).member() == self
+                            && !folder.hasNodeKey(next.seat(node).key()))
+                    .map(node -> "the newcomer for %s is said to be yours, but its key was not made in %s"
+                            .formatted(node, folder.dir()))
+                    .toList();
+        }
+    }
+
+    @Command(name = "sign", description = "Each member: add its signature to the amendment's file.")
+    static final class Sign extends OnDraft {
+        @Option(
+                names = "--hash",
+                required = true,
+                paramLabel = "HASH",
+                description = "The hash of the charter that you have read.")
+        String hash;
+
+        @Option(
+                names = "--key",
+                paramLabel = "FILE",
+                description =
+                        "The governance key (default: member.key in --dir, which governs until a charter names another).")
+        @Nullable
+        Path key;
+
+        @Override
+        int take(AmendmentDraft draft) {
+            if (!draft.charter().hash().toString().equalsIgnoreCase(hash)) {
+                String why = "its hash is not the one that you gave, so it is not the charter that you meant";
+                common.print(
+                        new TreeMap<>(Map.of("error", why, "reason", "other-charter")),
+                        "Nothing was signed: " + why + ".");
+                return ExitCode.REFUSED;
+            }
+            AtomicFile.requireWritable(file);
+            AmendmentDraft signed = draft.signedWith(
+                    key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key));
+            signed.write(file);
+            common.print(asJson(signed), signed.summary().inWords() + "\nSigned. Submit " + file + ", or pass it on.");
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "submit",
+            description =
+                    "Any member: give the nodes an amendment with the signatures that it has. They add up what all members submit.")
+    static final class Submit extends BaseCommand implements Callable<Integer> {
+        private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+        @Parameters(arity = "1..*", paramLabel = "AMENDMENT", description = "Signed copies of one amendment.")
+        List<Path> files;
+
+        @Mixin
+        DirectoryOptions directory;
+
+        @Override
+        public Integer call() {
+            try (LedgerAccess ledger = directory.open(common)) {
+                AmendmentDraft draft = files.stream()
+                        .map(file -> AmendmentDraft.read(file, ledger.genesis()))
+                        .reduce(AmendmentDraft::and)
+                        .orElseThrow();
+                Optional<AmendmentRefusal> refusal = new AmendmentDraft(
+                                DirectoryOptions.fetch(ledger).verifier(), draft.amendment(), draft.addresses())
+                        .refusal(System.currentTimeMillis());
+                Epoch epoch = ledger.operator().directory().epoch();
+                long number = draft.charter().epoch();
+                if (epoch.knows(number)
+                        && epoch.at(number).charterHash().equals(draft.charter().hash())) {
+                    return report(
+                            draft, "enacted", "The charter has been enacted already, and began epoch " + number + ".");
+                }
+                return refusal.isPresent()
+                        ? refused(common, refusal.get())
+                        : report(draft, draft.submitThrough(ledger.operator(), TIMEOUT));
+            }
+        }
+
+        /** Nodes may lie, so the most frequent answer is reported. */
+        private int report(AmendmentDraft draft, List<Optional<AmendmentRefusal>> answers) {
+            Optional<AmendmentRefusal> refusal = answers.stream()
+                    .max(Comparator.comparing(answer -> Collections.frequency(answers, answer)))
+                    .orElseThrow(() -> new TradeException(
+                            TradeException.Reason.UNANSWERED, "no node answered. It is safe to submit again"));
+            if (refusal.isEmpty()) {
+                return report(
+                        draft,
+                        "pending",
+                        "The charter is pending. It is enacted once its nodes are ready, and 'granary status' names those that are awaited.");
+            }
+            return refusal.get().reason() == AmendmentRefusal.Reason.TOO_FEW_SIGNATURES
+                    ? report(
+                            draft,
+                            "needs-signatures",
+                            "The nodes remember it until they restart: "
+                                    + SafeText.of(refusal.get().explanation()) + ".")
+                    : refused(common, refusal.get());
+        }
+
+        private int report(AmendmentDraft draft, String state, String news) {
+            common.print(
+                    new TreeMap<>(Map.of(
+                            "hash",
+                            draft.charter().hash().toString(),
+                            "epoch",
+                            draft.charter().epoch(),
+                            "state",
+                            state)),
+                    news);
+            return ExitCode.DONE;
+        }
+    }
+
+    @Command(
+            name = "fetch",
+            description =
+                    "Any member: bring the file 'directory' in --dir up to date, with the handovers and the nodes' addresses.")
+    static final class Fetch extends BaseCommand implements Callable<Integer> {
+        private static final Duration POLL = Duration.ofMillis(100);
+
+        @Option(names = "--epoch", paramLabel = "N", description = "Wait until this epoch has begun.")
+        long awaited;
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Mixin
+        DirectoryOptions directory;
+
+        @Override
+        public Integer call() throws InterruptedException {
+            Instant deadline = Instant.now().plus(timeout.duration());
+            try (LedgerAccess ledger = directory.open(common)) {
+                while (ledger.operator().directory().epoch().number() < awaited
+                        && Instant.now().isBefore(deadline)) {
+                    Thread.sleep(POLL);
+                }
+                long epoch = DirectoryOptions.fetch(ledger).epoch().number();
+                common.print(
+                        Map.of("epoch", epoch),
+                        "The ledger is in epoch %d.%s"
+                                .formatted(
+                                        epoch, epoch < awaited ? " 'granary status' names whoever is awaited." : ""));
+                return epoch < awaited ? ExitCode.UNKNOWN : ExitCode.DONE;
+            }
+        }
+    }
+
+    static Map<String, Object> asJson(AmendmentDraft draft) {
+        Charter charter = draft.charter();
+        return new TreeMap<>(Map.of(
+                "hash",
+                charter.hash().toString(),
+                "epoch",
+                charter.epoch(),
+                "deadline_ms",
+                charter.deadlineMillis(),
+                "changes",
+                draft.summary().changes(),
+                "unsigned",
+                draft.summary().unsigned()));
+    }
+
+    static int refused(CommonOptions common, AmendmentRefusal refusal) {
+        String why = SafeText.of(refusal.explanation());
+        common.print(
+                new TreeMap<>(Map.of("reason", refusal.reason().toString(), "error", why)),
+                "The amendment is refused as %s: %s. Nothing has changed.".formatted(refusal.reason(), why));
+        return ExitCode.REFUSED;
+    }
+}

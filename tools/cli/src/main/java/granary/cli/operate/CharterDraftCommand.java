@@ -1,0 +1,150 @@
+package granary.cli.operate;
+
+import granary.cli.folder.LedgerAccess;
+import granary.cli.terminal.BaseCommand;
+import granary.cli.terminal.ExitCode;
+import granary.member.ceremony.PublicFiles;
+import granary.member.charter.AmendmentDraft;
+import granary.member.charter.Newcomer;
+import granary.member.charter.TermsChange;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Seat;
+import granary.protocol.verify.Verifier;
+import granary.runtime.SetupException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code charter draft} command writes an unsigned amendment for the network's next epoch. */
+@Command(
+        name = "draft",
+        description = "Any member: write an amendment. What no option names stays as it is, and most may be repeated.")
+final class CharterDraftCommand extends BaseCommand implements Callable<Integer> {
+    private static final int MAX_DAYS = 366;
+
+    @Option(
+            names = "--out",
+            required = true,
+            paramLabel = "FILE",
+            description = "The new file to send to every member.")
+    Path out;
+
+    @Option(names = "--newcomer", paramLabel = "FILE", description = "Seat the node that 'charter newcomer' described.")
+    List<Path> newcomerFiles = new ArrayList<>();
+
+    @Option(names = "--expel", paramLabel = "LAYER:INDEX", description = "Leave a seat vacant.")
+    List<NodeId> expelled = new ArrayList<>();
+
+    @Option(
+            names = "--shrink",
+            paramLabel = "LAYER=N",
+            description = "Keep only the first N seats of ordering or execution.")
+    Map<Layer, Integer> sizes = new TreeMap<>();
+
+    @Option(
+            names = "--capacity",
+            paramLabel = "N",
+            description = "The most transfers a second. Each reservation keeps its share.")
+    @Nullable
+    Integer capacity;
+
+    @Option(
+            names = "--reservation",
+            paramLabel = "MEMBER=N",
+            description = "Transfers a second that are kept for a member.")
+    Map<String, Integer> reservations = new TreeMap<>();
+
+    @Option(
+            names = "--disperser",
+            paramLabel = "MEMBER=NODE",
+            description = "A member's disperser, such as storage:3, or 'own' for its own lane.")
+    Map<String, String> dispersers = new TreeMap<>();
+
+    @Option(names = "--max-accounts", paramLabel = "MEMBER=N", description = "How many accounts a member may have.")
+    Map<String, Integer> maxAccounts = new TreeMap<>();
+
+    @Option(
+            names = "--max-holds",
+            paramLabel = "MEMBER=N",
+            description = "How many holds may be active on a member's accounts.")
+    Map<String, Integer> maxHolds = new TreeMap<>();
+
+    @Option(
+            names = "--governance-key",
+            paramLabel = "MEMBER=KEY",
+            description = "The public key that signs a member's later charters.")
+    Map<String, String> governanceKeys = new TreeMap<>();
+
+    @Option(names = "--days", paramLabel = "N", description = "After how long the charter lapses (default: 14).")
+    int days = 14;
+
+    @Mixin
+    DirectoryOptions directory;
+
+    @Override
+    public Integer call() {
+        if (days < 1 || days > MAX_DAYS) {
+            throw new SetupException("--days must be between 1 and " + MAX_DAYS);
+        }
+        if (Files.exists(out)) {
+            throw new SetupException(out + " exists already, and members may have signed it. Name another --out");
+        }
+        try (LedgerAccess ledger = directory.open(common)) {
+            Verifier verifier = DirectoryOptions.fetch(ledger).verifier();
+            List<Newcomer> newcomers = newcomerFiles.stream()
+                    .map(file -> Newcomer.read(file, verifier.epoch()))
+                    .toList();
+            long nowMillis = System.currentTimeMillis();
+            var draft = AmendmentDraft.of(
+                    verifier,
+                    change(newcomers),
+                    newcomers,
+                    nowMillis + Duration.ofDays(days).toMillis());
+            Optional<AmendmentRefusal> refusal = draft.refusal(nowMillis);
+            if (refusal.isPresent()) {
+                return CharterCommand.refused(common, refusal.get());
+            }
+            draft.write(out);
+            common.print(
+                    CharterCommand.asJson(draft), draft.summary().inWords() + "\nSend " + out + " to every member.");
+            return ExitCode.DONE;
+        }
+    }
+
+    private TermsChange change(List<Newcomer> newcomers) {
+        var seats = new TreeMap<NodeId, Seat>();
+        BiConsumer<NodeId, Seat> seat =
+                (node, holder) -> MalformedException.require(seats.put(node, holder) == null, node + " is named twice");
+        newcomers.forEach(newcomer -> seat.accept(newcomer.seat(), newcomer.asSeat()));
+        expelled.forEach(node -> seat.accept(node, Seat.VACANT));
+        var lanes = new TreeMap<String, Integer>();
+        dispersers.forEach((member, node) -> lanes.put(member, CeremonyCommand.Assemble.disperserIndex(node)));
+        var keys = new TreeMap<String, PublicKey>();
+        governanceKeys.forEach((member, key) -> keys.put(member, PublicFiles.key(key)));
+        return new TermsChange(
+                seats,
+                sizes,
+                capacity == null ? OptionalInt.empty() : OptionalInt.of(capacity),
+                reservations,
+                lanes,
+                maxAccounts,
+                maxHolds,
+                keys);
+    }
+}

@@ -1,0 +1,157 @@
+package granary.cli.operate;
+
+import granary.cli.folder.LedgerAccess;
+import granary.localnet.AwaitedNode;
+import granary.localnet.NodeReport;
+import granary.protocol.charter.Amendment;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.genesis.Terms;
+import granary.protocol.membership.Directory;
+import granary.protocol.message.MembershipStatus;
+import granary.protocol.message.MembershipStatus.KnownAmendment;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The part of the status that is about epochs: vacant seats, amendments, whoever is awaited, and leavers. It repeats what nodes say. */
+final class EpochChange {
+    private static final int MOST_AWAITED_LISTED = 10;
+
+    private final Directory directory;
+    private final List<NodeReport> newcomers;
+    private final List<NodeReport> leavers;
+    private final List<KnownAmendment> amendments;
+    private final List<AwaitedNode> awaited;
+
+    EpochChange(LedgerAccess network, List<NodeReport> seated) {
+        directory = network.directory();
+        newcomers = network.statusOf(Role.NEWCOMER);
+        leavers = network.statusOf(Role.LEAVER).stream()
+                .filter(NodeReport::hasAnswered)
+                .toList();
+        amendments = vouchedAmong(NodeReport.memberships(seated), directory.epoch());
+        awaited = AwaitedNode.allOf(directory, seated, newcomers);
+    }
+
+    /** A member submits to every node, so an amendment is shown only as most of those that answered know it. */
+    private static List<KnownAmendment> vouchedAmong(List<MembershipStatus> told, Epoch epoch) {
+        Map<KnownAmendment, Long> counts = told.stream()
+                .filter(node -> node.epoch() == epoch.number())
+                .flatMap(node -> node.amendments().stream().distinct())
+                .collect(Collectors.groupingBy(known -> known, LinkedHashMap::new, Collectors.counting()));
+        return counts.keySet().stream()
+                .filter(known -> 2 * counts.getOrDefault(known, 0L) > told.size())
+                .toList();
+    }
+
+    Map<String, Object> asJson(boolean withMetrics) {
+        Epoch epoch = directory.epoch();
+        Terms next = directory.amendment().map(Amendment::terms).orElse(epoch.terms());
+        Terms last = epoch.at(Math.max(Epoch.FIRST_EPOCH, epoch.number() - 1)).terms();
+        var json = new LinkedHashMap<String, Object>();
+        json.put("protocol_version", epoch.version());
+        json.put("vacant", vacant());
+        json.put(
+                "amendments",
+                amendments.stream()
+                        .map(known -> new TreeMap<>(Map.of(
+                                "hash",
+                                known.charter().toString(),
+                                "deadline_ms",
+                                known.deadlineMillis(),
+                                "pending",
+                                known.pending(),
+                                "unsigned",
+                                unsigned(known))))
+                        .toList());
+        json.put(
+                "awaited",
+                awaited.stream()
+                        .map(node -> new TreeMap<>(Map.of(
+                                "node",
+                                node.seat().toString(),
+                                "newcomer",
+                                node.newcomer(),
+                                "member",
+                                node.owner(),
+                                "reason",
+                                node.reason())))
+                        .toList());
+        json.put(
+                "newcomers",
+                newcomers.stream()
+                        .map(report -> StatusCommand.asJson(next, report, withMetrics))
+                        .toList());
+        json.put(
+                "leavers",
+                leavers.stream()
+                        .map(report -> StatusCommand.asJson(last, report, withMetrics))
+                        .toList());
+        return json;
+    }
+
+    List<String> inWords() {
+        var lines = new ArrayList<String>();
+        if (!vacant().isEmpty()) {
+            lines.add("\nVacant, and counted as faults: " + String.join(", ", vacant()) + ".");
+        }
+        for (KnownAmendment known : amendments) {
+            lines.add("%nThe charter %s lapses at %s."
+                    .formatted(
+                            known.charter(),
+                            Instant.ofEpochMilli(known.deadlineMillis()).truncatedTo(ChronoUnit.SECONDS)));
+            if (known.pending()) {
+                lines.add(
+                        "It has its members' signatures, and needs every newcomer and a quorum of each layer to be ready.");
+                awaited.stream().limit(MOST_AWAITED_LISTED).forEach(node -> lines.add("  Awaited is " + node + "."));
+                if (awaited.size() > MOST_AWAITED_LISTED) {
+                    lines.add("  So are %d more, which --json lists.".formatted(awaited.size() - MOST_AWAITED_LISTED));
+                }
+            } else {
+                lines.add("It has %d of the %d members' signatures that it needs. Still to sign: %s."
+                        .formatted(
+                                known.signers().size(),
+                                Amendment.signaturesNeeded(directory.epoch()),
+                                String.join(", ", unsigned(known))));
+            }
+        }
+        lines.addAll(aboutLeavers(Role.LEAVER, " are still needed. Keep them running."));
+        lines.addAll(aboutLeavers(Role.RETIRED, " have retired. Stop them, delete their data and erase their keys."));
+        return lines;
+    }
+
+    private List<String> aboutLeavers(Role role, String sentence) {
+        List<String> seats = leavers.stream()
+                .filter(report ->
+                        report.membership().filter(told -> told.role() == role).isPresent())
+                .map(report -> report.node().toString())
+                .toList();
+        return seats.isEmpty() ? List.of() : List.of("\nThe leavers of " + String.join(", ", seats) + sentence);
+    }
+
+    private List<String> vacant() {
+        Epoch epoch = directory.epoch();
+        return epoch.nodes().stream()
+                .filter(node -> epoch.seat(node).isVacant())
+                .map(NodeId::toString)
+                .toList();
+    }
+
+    private List<String> unsigned(KnownAmendment known) {
+        List<Member> members = directory.epoch().members();
+        return IntStream.range(0, members.size())
+                .filter(member ->
+                        members.get(member).governs() && !known.signers().contains(member))
+                .mapToObj(member -> members.get(member).name())
+                .toList();
+    }
+}

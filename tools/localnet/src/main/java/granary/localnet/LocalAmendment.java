@@ -1,0 +1,282 @@
+package granary.localnet;
+
+import granary.execution.index.IndexMode;
+import granary.member.charter.AmendmentDraft;
+import granary.member.charter.Newcomer;
+import granary.member.charter.NewestDirectory;
+import granary.member.charter.TermsChange;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.Charter;
+import granary.protocol.charter.SignedAddress;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
+import granary.protocol.genesis.Seat;
+import granary.protocol.membership.Directory;
+import granary.runtime.DirectoryFile;
+import granary.runtime.KeyFile;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Takes every member's steps of an amendment on a running local network. If it is interrupted, the nodes go on by themselves, and
+ * the next amendment clears away what is left.
+ */
+public final class LocalAmendment {
+    private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
+    private static final Duration ROUND_TIME = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(3);
+
+    private final LocalNetwork network;
+    private final NetworkFolder folder;
+    private final LocalRoster roster;
+    private final Consumer<List<NodeHome>> starter;
+    private final Consumer<String> progress;
+    private final long deadlineMillis;
+
+    /** @param timeout after which the charter lapses, unless it has been enacted */
+    public LocalAmendment(
+            LocalNetwork network, Consumer<List<NodeHome>> starter, Duration timeout, Consumer<String> progress) {
+        this.network = network;
+        this.starter = starter;
+        this.progress = progress;
+        folder = new NetworkFolder(network.dir());
+        roster = network.roster();
+        deadlineMillis = System.currentTimeMillis() + timeout.toMillis();
+    }
+
+    /** Returns once the new epoch has begun, or else with the reason for which the nodes would refuse the charter, having changed nothing. */
+    public Optional<AmendmentRefusal> enact(Set<NodeId> replaced, Set<NodeId> expelled, OptionalInt capacity)
+            throws TimeoutException {
+        if (network.isTrial()) {
+            throw new SetupException("a trial's nodes are on other machines, so it cannot be amended from here");
+        }
+        try (var lock = FileChannel.open(
+                        folder.dir().resolve("amend.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                PortRange ports = PortRange.findFree(replaced.size())) {
+            if (lock.tryLock() == null) {
+                throw new SetupException("another command is amending the ledger in " + folder.dir());
+            }
+            roster.learn(NewestDirectory.askedOf(network.operator(), ANSWER_TIME)
+                    .orElseThrow(() -> new TimeoutException("no node answers. ./granary up resumes the ledger")));
+            var seeds = new LinkedHashMap<Newcomer, byte[]>();
+            var seats = new TreeMap<NodeId, Seat>();
+            expelled.forEach(seat -> seats.put(seat, Seat.VACANT));
+            for (NodeId seat : replaced) {
+                byte[] seed = KeyFile.newSecret();
+                var newcomer = new Newcomer(
+                        seat,
+                        ownerOf(seat),
+                        SignedAddress.sign(
+                                network.epoch(),
+                                Ed25519.SCHEME.signer(seed),
+                                1,
+                                PortRange.HOST,
+                                ports.port(seeds.size())));
+                seeds.put(newcomer, seed);
+                seats.put(seat, newcomer.asSeat());
+            }
+            var draft = AmendmentDraft.of(
+                    roster.directory().verifier(),
+                    TermsChange.of(seats, capacity),
+                    List.copyOf(seeds.keySet()),
+                    overtakingDeadline());
+            Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis());
+            if (refusal.isEmpty()) {
+                carryOut(signedByAll(draft), seeds);
+            }
+            return refusal;
+        } catch (IOException e) {
+            throw new SetupException("cannot work in " + folder.dir() + ": " + e, e);
+        }
+    }
+
+    /** Stops and deletes each leaver once it has retired. Returns those that are still needed when the time is up, and go on running. */
+    public List<NodeId> retireLeavers() {
+        List<NodeHome> leavers = roster.homesOf(Role.LEAVER);
+        while (!leavers.isEmpty() && System.currentTimeMillis() < deadlineMillis) {
+            Set<Layer> complete = leavers.stream()
+                    .map(home -> home.seat().layer())
+                    .distinct()
+                    .filter(this::isComplete)
+                    .collect(Collectors.toSet());
+            discard(leavers.stream()
+                    .filter(home -> complete.contains(home.seat().layer()))
+                    .toList());
+            leavers = roster.homesOf(Role.LEAVER);
+            LockSupport.parkNanos(leavers.isEmpty() ? 0 : BETWEEN_ROUNDS.toNanos());
+        }
+        return leavers.stream().map(NodeHome::seat).toList();
+    }
+
+    private void carryOut(AmendmentDraft draft, Map<Newcomer, byte[]> seeds) throws IOException, TimeoutException {
+        Directory pending = roster.directory().with(draft.amendment()).with(draft.addresses());
+        for (Map.Entry<Newcomer, byte[]> newcomer : seeds.entrySet()) {
+            createHome(newcomer.getKey(), newcomer.getValue(), pending);
+        }
+        Folders.sync(folder.nodes());
+        roster.publish(pending);
+        draft.summary().changes().forEach(progress);
+        var _ = draft.submitThrough(network.operator(), ANSWER_TIME);
+        List<NodeHome> newcomers = roster.homesOf(Role.NEWCOMER);
+        network.processes().onKeysMade(newcomers);
+        starter.accept(newcomers);
+        int perSecond = draft.charter().terms().capacity().perSecond();
+        if (pending.epoch().history().stream()
+                .allMatch(earlier -> earlier.capacity().perSecond() < perSecond)) {
+            enlargeHeaps();
+        }
+        awaitHandover(draft.charter(), newcomers);
+        discard(roster.strays());
+    }
+
+    /** The amendment of an interrupted command may still be pending, and only a later deadline displaces it. */
+    private long overtakingDeadline() {
+        return Math.max(
+                deadlineMillis,
+                roster.directory()
+                        .amendment()
+                        .map(earlier -> earlier.charter().deadlineMillis() + 1)
+                        .orElse(0L));
+    }
+
+    /** A seat stays with the member that had it last. A new one goes to the next member, as at the founding. */
+    private int ownerOf(NodeId seat) {
+        return network.epoch().history().reversed().stream()
+                .map(epoch -> epoch.terms().seat(seat))
+                .filter(held -> !held.isVacant())
+                .map(Seat::member)
+                .findFirst()
+                .orElseGet(() ->
+                        (network.genesis().seat(new NodeId(seat.layer(), 0)).member() + seat.index())
+                                % NetworkPlan.MEMBERS);
+    }
+
+    private AmendmentDraft signedByAll(AmendmentDraft draft) {
+        AmendmentDraft signed = draft;
+        for (int member = 0; member < NetworkPlan.MEMBERS; member++) {
+            Signer key = network.keys().memberClient(member);
+            if (network.epoch().members().get(member).governanceKey().equals(key.publicKey())) {
+                signed = signed.signedWith(key);
+            }
+        }
+        return signed;
+    }
+
+    private void createHome(Newcomer newcomer, byte[] seed, Directory pending) throws IOException {
+        NodeHome home = roster.homeOf(newcomer.seat(), newcomer.address().key());
+        Files.createDirectories(home.files().dataDir());
+        DirectoryFile.write(home.directoryFile(), pending);
+        home.configure(
+                true,
+                network.plan().indexed() ? IndexMode.suggestedFor(newcomer.seat(), pending.epoch()) : IndexMode.OFF);
+        KeyFile.create(home.files().keyFile(), seed);
+        Folders.sync(home.dir());
+    }
+
+    /** A JVM's heap is fixed when it starts, and an executor signs <i>ready</i> only if its own is large enough for the charter. */
+    private void enlargeHeaps() {
+        for (NodeId executor : network.epoch().execution().nodes()) {
+            if (network.process(executor).isPresent()) {
+                progress.accept("Restarting " + executor + " with a larger heap.");
+                network.stop(List.of(executor));
+                starter.accept(List.of(roster.holderOf(executor)));
+                var _ = network.awaitReady(
+                        List.of(executor), Duration.ofMillis(deadlineMillis - System.currentTimeMillis()));
+            }
+        }
+    }
+
+    private void awaitHandover(Charter charter, List<NodeHome> newcomers) throws TimeoutException {
+        long reportMillis = System.currentTimeMillis() + BETWEEN_REPORTS.toMillis();
+        String awaited = "the opening block";
+        while (network.operator().directory().epoch().number() < charter.epoch()) {
+            if (System.currentTimeMillis() > deadlineMillis) {
+                throw new TimeoutException("the time ran out while waiting for " + awaited);
+            }
+            if (System.currentTimeMillis() > reportMillis) {
+                newcomers.forEach(this::requireRunning);
+                awaited = awaited();
+                progress.accept("Waiting for " + awaited + ".");
+                reportMillis = System.currentTimeMillis() + BETWEEN_REPORTS.toMillis();
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        roster.publish(network.operator().directory());
+        if (!network.epoch().at(charter.epoch()).charterHash().equals(charter.hash())) {
+            throw new SetupException(
+                    "an earlier amendment has begun epoch %d, so this one cannot. Run the command again"
+                            .formatted(charter.epoch()));
+        }
+    }
+
+    private void requireRunning(NodeHome newcomer) {
+        if (network.processes().of(newcomer).isEmpty()) {
+            throw new SetupException("the newcomer for %s has stopped: %s%nIts log is %s."
+                    .formatted(newcomer.seat(), NodeProcesses.lastLogLine(newcomer.log()), newcomer.log()));
+        }
+    }
+
+    private String awaited() {
+        List<AwaitedNode> nodes = AwaitedNode.allOf(
+                roster.directory(), network.status(network.nodes(), ROUND_TIME), network.statusOf(Role.NEWCOMER));
+        return nodes.isEmpty()
+                ? "the opening block"
+                : nodes.getFirst() + (nodes.size() == 1 ? "" : ", and for %d more".formatted(nodes.size() - 1));
+    }
+
+    /** This is the rule by which a leaver retires, but it also works for one that is down. */
+    private boolean isComplete(Layer layer) {
+        Epoch epoch = network.epoch();
+        Committee committee = epoch.committee(layer);
+        return NodeReport.memberships(network.status(committee.nodes(), ROUND_TIME)).stream()
+                        .filter(told -> told.epoch() == epoch.number() && told.complete())
+                        .count()
+                >= committee.liveQuorum();
+    }
+
+    /** Only the log is kept. The data may be behind a link, if {@code up --data} moved it. */
+    private void discard(List<NodeHome> homes) {
+        network.processes().kill(homes);
+        try {
+            for (NodeHome home : homes) {
+                Files.deleteIfExists(home.files().keyFile());
+                if (Files.exists(home.files().dataDir())) {
+                    Folders.delete(home.files().dataDir().toRealPath());
+                }
+                try (Stream<Path> rest = Files.list(home.dir())) {
+                    for (Path path :
+                            rest.filter(path -> !path.equals(home.log())).toList()) {
+                        Folders.delete(path);
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new SetupException("cannot delete a retired node's folder: " + e, e);
+        }
+    }
+}

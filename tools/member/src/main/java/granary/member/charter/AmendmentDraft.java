@@ -1,0 +1,119 @@
+package granary.member.charter;
+
+import granary.member.ceremony.PublicFiles;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.Charter;
+import granary.protocol.charter.SignedAddress;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Member;
+import granary.protocol.message.DirectoryContents;
+import granary.protocol.verify.Verifier;
+import granary.runtime.OperatorClient;
+import granary.runtime.SetupException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The file that members pass round: an amendment, the addresses of its newcomers, and the handovers that lead to the epoch which it
+ * would end. So a signer needs nothing else but genesis. It has no description that a reader might believe.
+ *
+ * @param verifier of the epoch that the amendment would end
+ */
+public record AmendmentDraft(Verifier verifier, Amendment amendment, List<SignedAddress> addresses) {
+
+    /** @param amendment all of it in the layout of a directory, in hexadecimal */
+    record Document(String amendment) {}
+
+    public static AmendmentDraft of(
+            Verifier verifier, TermsChange change, List<Newcomer> newcomers, long deadlineMillis) {
+        Charter charter =
+                verifier.charters().draft(change.appliedTo(verifier.epoch().terms()), deadlineMillis);
+        return new AmendmentDraft(
+                verifier,
+                Amendment.unsigned(charter),
+                newcomers.stream().map(Newcomer::address).toList());
+    }
+
+    /** Verifies the handovers and the addresses. The amendment itself is judged by {@link #refusal}. */
+    public static AmendmentDraft read(Path file, Genesis genesis) {
+        return PublicFiles.readJson(file, "amendment", Document.class, document -> {
+            DirectoryContents contents = LayoutReader.decode(
+                    PublicFiles.bytes(document.amendment(), document.amendment().length() / 2, "the amendment"),
+                    DirectoryContents::read);
+            Amendment amendment = contents.amendment();
+            if (amendment == null) {
+                throw new MalformedException("it has no charter");
+            }
+            var founding = new Verifier(genesis, Ed25519.SCHEME);
+            if (!amendment.charter().network().equals(genesis.network())) {
+                return new AmendmentDraft(founding, amendment, List.of());
+            }
+            MalformedException.require(
+                    contents.addresses().stream().allMatch(address -> address.isGenuine(genesis, Ed25519.SCHEME)),
+                    "an address is not signed by its node");
+            return new AmendmentDraft(
+                    founding.after(contents.handovers()).orThrow().value(), amendment, contents.addresses());
+        });
+    }
+
+    public void write(Path file) {
+        PublicFiles.writeJson(
+                file,
+                new Document(HexFormat.of()
+                        .formatHex(new DirectoryContents(verifier.handovers(), amendment, addresses).encode())));
+    }
+
+    public Charter charter() {
+        return amendment.charter();
+    }
+
+    public CharterSummary summary() {
+        return new CharterSummary(verifier.epoch(), amendment);
+    }
+
+    /** Returns why nodes would refuse it, however many members signed. */
+    public Optional<AmendmentRefusal> refusal(long nowMillis) {
+        return verifier.charters()
+                .refusal(amendment, nowMillis)
+                .filter(refusal -> refusal.reason() != AmendmentRefusal.Reason.TOO_FEW_SIGNATURES);
+    }
+
+    public AmendmentDraft signedWith(Signer governanceKey) {
+        int member = verifier.epoch().members().stream()
+                .map(Member::governanceKey)
+                .toList()
+                .indexOf(governanceKey.publicKey());
+        if (member < 0) {
+            throw new SetupException("that key is no member's governance key in epoch %d. Give yours with --key"
+                    .formatted(verifier.epoch().number()));
+        }
+        return new AmendmentDraft(verifier, amendment.signedBy(verifier.epoch(), member, governanceKey), addresses);
+    }
+
+    /** Adds up the signatures on two copies of one draft. */
+    public AmendmentDraft and(AmendmentDraft other) {
+        return new AmendmentDraft(verifier, amendment.and(other.amendment), addresses);
+    }
+
+    /** Submits it to every node, and returns the answers that came in time. An empty one means that it is pending at that node. */
+    public List<Optional<AmendmentRefusal>> submitThrough(OperatorClient operator, Duration timeout) {
+        var answers = new ConcurrentLinkedQueue<Optional<AmendmentRefusal>>();
+        operator.directory().epoch().terms().seated().stream()
+                .map(node -> operator.submit(node, amendment, addresses, timeout)
+                        .thenAccept(answers::add)
+                        .exceptionally(_ -> null))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return List.copyOf(answers);
+    }
+}
