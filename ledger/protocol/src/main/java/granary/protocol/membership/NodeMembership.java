@@ -6,6 +6,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.charter.Amendment;
 import granary.protocol.charter.Charter;
 import granary.protocol.charter.ReadySignatures;
+import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Committee;
@@ -41,6 +42,7 @@ public final class NodeMembership extends MembershipMachine {
 
     private final Disk disk;
     private final AmendmentPool amendments;
+    private final Optional<SignedAddress> ownAddress;
     private final NodeMachine layer;
     private NodeIdentity identity;
     private HandoverAssembly assembly;
@@ -85,6 +87,7 @@ public final class NodeMembership extends MembershipMachine {
             BiFunction<NodeIdentity, Host, NodeMachine> factory) {
         super(host, store, directory, node.signer().publicKey());
         this.disk = disk;
+        ownAddress = directory.signedAddressOf(node.signer().publicKey());
         amendments = new AmendmentPool(host);
         identity = as(node, directory.verifier());
         assembly = new HandoverAssembly(identity.verifier(), host.monitor());
@@ -190,6 +193,9 @@ public final class NodeMembership extends MembershipMachine {
 
     @Override
     void onDirectory() {
+        // Directories drop a newcomer's address when its amendment is overtaken, and that amendment may still be
+        // enacted.
+        ownAddress.ifPresent(address -> learn(newest().with(address)));
         notices.forEach(this::onNotice);
         review();
     }

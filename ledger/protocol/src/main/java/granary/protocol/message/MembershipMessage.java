@@ -38,7 +38,7 @@ public sealed interface MembershipMessage extends Message {
     /** Asks for what the receiver's directory has beyond that epoch, and for that epoch's handover too if its block is another. */
     record DirectoryRequest(long epoch, Hash opening) implements MembershipMessage {}
 
-    /** @param directory the hash of the sender's whole directory, of which the page may hold only the beginning */
+    /** The hash is of the sender's whole directory, of which the page may hold only the beginning. */
     record DirectoryPage(Hash directory, DirectoryContents contents) implements MembershipMessage {
         /** The most that a page of a directory holds. The handover of the largest network takes about half. */
         public static final int MAX_BYTES = 256 << 10;

@@ -31,7 +31,7 @@ public record MembershipStatus(
         List<NodeId> awaited,
         String obstacle)
         implements Encodable {
-    /** @param signers the indices of the members that have signed it */
+    /** An amendment, with the indices of the members that have signed it. */
     public record KnownAmendment(Hash charter, long deadlineMillis, boolean pending, List<Integer> signers)
             implements Encodable {
         public static KnownAmendment of(Amendment amendment, boolean pending) {

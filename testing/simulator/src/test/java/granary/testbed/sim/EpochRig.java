@@ -123,7 +123,10 @@ final class EpochRig {
     /** Finalizes the opening block once it may be proposed, and shows it to these executors only. */
     void finalizeFor(List<SimNode> executors) {
         world.runUntil(() -> enactable().isPresent());
-        Membership.Enactment enactment = enactable().orElseThrow();
+        finalizeFor(executors, enactable().orElseThrow());
+    }
+
+    void finalizeFor(List<SimNode> executors, Membership.Enactment enactment) {
         BlockHeader last = world.verifier().opening();
         Block opening = Block.openingAfter(last, world.wallMillis(), enactment.amendment(), Reservations.FULL);
         var _ = world.verifier().charters().proposal(opening, enactment.ready()).orThrow();

@@ -10,15 +10,18 @@ import granary.protocol.charter.AmendmentRefusal.Reason;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
 import granary.protocol.membership.Directory;
 import granary.protocol.message.DirectoryContents;
+import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.MembershipMessage.DirectoryPage;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Membership;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.EpochRig.Recorder;
 import java.util.List;
@@ -149,6 +152,27 @@ class MembershipTest {
         assertThat(rig.enactable()).isEmpty();
         assertThat(stayer.membership().amendments()).isEmpty();
         assertThat(heardFrom(newcomer)).isEmpty();
+    }
+
+    /** B910. */
+    @Test
+    void aNewcomerHasItsAddressEvenIfItsAmendmentWasOvertakenWhileBeingFinalized() {
+        SimNode newcomer = rig.replacing(List.of(SEAT)).begin().newcomers().getFirst();
+        world.runUntil(() -> rig.enactable().isPresent());
+        Membership.Enactment proposed = rig.enactable().orElseThrow();
+        SimClient<Recorder> member = world.startClient(1, newcomer.roster().directory(), Recorder::new);
+        world.runFor(500);
+        member.send(
+                Guest.newcomer(SEAT),
+                new MembershipMessage.Amend(1, rig.replacing(List.of()).signed(), List.of()));
+        rig.replacing(List.of()).begin();
+        world.runFor(1000);
+        assertThat(newcomer.roster().directory().addressOf(newcomer.key())).isEmpty();
+
+        rig.finalizeFor(world.nodes(Layer.EXECUTION), proposed);
+
+        world.runUntil(() -> newcomer.role() == Role.SEATED
+                && stayer.roster().directory().addressOf(newcomer.key()).isPresent());
     }
 
     @Test
