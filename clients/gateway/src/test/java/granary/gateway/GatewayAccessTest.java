@@ -82,6 +82,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
         assertThat(served)
                 .containsExactlyInAnyOrder(
                         "genesis",
+                        "handovers",
                         "errors",
                         "assets",
                         "assets/{id}",
