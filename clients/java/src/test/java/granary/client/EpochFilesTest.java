@@ -27,6 +27,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.Receipt;
 import granary.protocol.statement.AccountStatement;
+import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.verify.Verifier;
 import java.io.IOException;
@@ -93,7 +94,8 @@ class EpochFilesTest {
                 key -> key instanceof RecordKey.OfAccount ? statement.accountProof() : statement.assetProof());
         String text = Draft.of(
                         Draft.idOpeningAt(FOUNDING.genesis(), statement.toMillis()),
-                        List.of(new Operation.Transfer(4, 4, 1)),
+                        List.of(new Operation.Rekey(
+                                4, Keyring.of(SampleGenesis.signer("heir").publicKey()))),
                         "",
                         Bytes.EMPTY,
                         proofs,

@@ -4,6 +4,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Signer;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -40,6 +41,11 @@ final class BatchSource {
         public void start() {}
 
         @Override
+        public void enter(Epoch epoch) {
+            pieces.enter(first.in(epoch));
+        }
+
+        @Override
         public void connected(Peer peer) {
             if (peer instanceof NodeId node) {
                 pieces.connected(node);
@@ -48,8 +54,8 @@ final class BatchSource {
 
         @Override
         public void receive(Peer sender, Message message) {
-            if (sender instanceof NodeId node && message instanceof StorageMessage.Pieces answer) {
-                pieces.receive(node, answer);
+            if (message instanceof StorageMessage.Pieces answer) {
+                pieces.receive(sender, answer);
             }
         }
     }

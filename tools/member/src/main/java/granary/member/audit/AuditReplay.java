@@ -15,6 +15,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
@@ -69,7 +70,6 @@ public final class AuditReplay implements Machine {
 
     private record Waiting(BlockHeader header, List<Slot> slots) {}
 
-    private final Verifier verifier;
     private final Host host;
     private final Ledger ledger;
     private final Consumer<Replayed> replayed;
@@ -78,6 +78,7 @@ public final class AuditReplay implements Machine {
     private final Deque<Waiting> blocks = new ArrayDeque<>();
     private final Deque<Slot> unopened = new ArrayDeque<>();
     private final Set<Hash> fetching = new HashSet<>();
+    private Verifier verifier;
     private int batchesAhead;
     private long bytesAhead;
     private long lastWantedHeight;
@@ -124,6 +125,14 @@ public final class AuditReplay implements Machine {
     }
 
     @Override
+    public void enter(Epoch epoch) {
+        verifier = verifier.in(epoch);
+        chain.enter(verifier);
+        pieces.enter(verifier);
+        advance();
+    }
+
+    @Override
     public void connected(Peer peer) {
         if (peer instanceof NodeId node) {
             chain.connected(node);
@@ -135,8 +144,8 @@ public final class AuditReplay implements Machine {
     public void receive(Peer sender, Message message) {
         if (sender instanceof NodeId node && message instanceof ChainMessage answer) {
             chain.receive(node, answer);
-        } else if (sender instanceof NodeId node && message instanceof StorageMessage.Pieces answer) {
-            pieces.receive(node, answer);
+        } else if (message instanceof StorageMessage.Pieces answer) {
+            pieces.receive(sender, answer);
         }
     }
 
@@ -179,7 +188,8 @@ public final class AuditReplay implements Machine {
     }
 
     private void open(List<Slot> wave) {
-        host.workers().run(() -> byWhetherCertified(wave), sorted -> {
+        Verifier known = verifier;
+        host.workers().run(() -> byWhetherCertified(wave, known), sorted -> {
             requireNonNull(sorted.get(true))
                     .forEach(slot -> pieces.fetch(slot.batch, fetched -> decode(slot, fetched)));
             requireNonNull(sorted.get(false)).forEach(this::close);
@@ -187,27 +197,29 @@ public final class AuditReplay implements Machine {
     }
 
     /** A block's batches share one certificate, which is checked once for the wave. */
-    private Map<Boolean, List<Slot>> byWhetherCertified(List<Slot> wave) {
+    private static Map<Boolean, List<Slot>> byWhetherCertified(List<Slot> wave, Verifier known) {
         var holds = new HashMap<Long, Boolean>();
         return wave.stream()
                 .collect(Collectors.partitioningBy(slot ->
                         slot.batch.header().mayBeOrderedAt(slot.block.header().timeMillis())
                                 && holds.computeIfAbsent(
                                         slot.block.height(),
-                                        _ -> verifier.storage()
+                                        _ -> known.at(slot.block.header().epoch())
+                                                .storage()
                                                 .certificate(slot.block.certificate())
                                                 .holds())));
     }
 
     private void decode(Slot slot, List<Verified<Piece>> fetched) {
         fetchedMillis = host.clock().steadyMillis();
-        host.workers().run(() -> check(slot.batch.header(), fetched), transactions -> {
+        Verifier known = verifier;
+        host.workers().run(() -> check(known, slot.batch.header(), fetched), transactions -> {
             slot.transactions = transactions;
             close(slot);
         });
     }
 
-    private PackedTransactions check(BatchHeader header, List<Verified<Piece>> fetched) {
+    private static PackedTransactions check(Verifier verifier, BatchHeader header, List<Verified<Piece>> fetched) {
         return verifier.batches().batch(header, fetched, PackedTransactions.packing(header.length()))
                         instanceof Verified<PackedTransactions> batch
                 ? batch.value()
@@ -238,6 +250,7 @@ public final class AuditReplay implements Machine {
         }
         if (!ready.isEmpty()) {
             running = true;
+            ledger.enter(verifier.epoch());
             host.workers().runInBackground(() -> ready.stream().map(this::run).toList(), results -> {
                 running = false;
                 results.forEach(replayed);
@@ -248,6 +261,7 @@ public final class AuditReplay implements Machine {
 
     private boolean isReady(@Nullable Waiting block) {
         return block != null
+                && verifier.epoch().knows(block.header().epoch())
                 && block.header().height() <= lastWantedHeight
                 && block.slots().stream().allMatch(slot -> slot.done);
     }
