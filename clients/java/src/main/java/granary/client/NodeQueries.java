@@ -22,6 +22,13 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
     /** The most items of evidence that are fetched from one node. This limit is far above what an honest node keeps. */
     private static final int MAX_EVIDENCE_ITEMS = 4096;
 
+    /** Returns the given verifier, unless the operator's client has since learnt of a later epoch. */
+    @Override
+    public Verifier verifier() {
+        Verifier learnt = operator.directory().verifier();
+        return learnt.epoch().number() > verifier.epoch().number() ? learnt : verifier;
+    }
+
     /** Fetches the attestations that the executor signed and still has, from this height up. */
     public CompletableFuture<List<Signed<Attestation>>> roots(NodeId executor, long fromHeight, Duration timeout) {
         return roots(executor, fromHeight, Long.MAX_VALUE - 1, timeout);
@@ -42,7 +49,7 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
                         return roots;
                     }
                     MalformedException.require(root.signer() == executor.index(), "a root is another executor's");
-                    Verifier newest = operator.directory().verifier();
+                    Verifier newest = verifier();
                     Verifier own = newest.at(newest.epoch().ofHeight(height).number());
                     roots.add(own.execution().attestation(root).orThrow().value());
                 }
@@ -66,7 +73,7 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
                 if (item == null) {
                     break;
                 }
-                items.add(verifier.evidence(item).orThrow());
+                items.add(verifier().evidence(item).orThrow());
             }
             return items;
         });

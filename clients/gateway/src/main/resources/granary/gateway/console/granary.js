@@ -3983,6 +3983,11 @@ function cautionsOn({ body, proofBundle }, parties) {
     const proven = instant(proofBundle.oldestMillis);
     cautions.push(`Keys are as proven at ${proven} or later. Yours signs for every account above that it controls.`);
   }
+  if (isHistoric(proofBundle.genesis, proofBundle.seals)) {
+    cautions.push(
+      "WARNING: its proofs are of an epoch that has ended, whose keys could have forged them. If in doubt, have it drafted again."
+    );
+  }
   return cautions;
 }
 function layOut(id, words2) {

@@ -10,13 +10,11 @@ import granary.client.answer.RangeReading;
 import granary.member.audit.Audit;
 import granary.member.audit.KeyReuseFinder.Reuse;
 import granary.member.audit.RootComparison.Tally;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.register.AccountsFile;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Seal;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HashWarmUp;
 import java.time.Duration;
@@ -76,7 +74,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         HashWarmUp.start();
         Genesis genesis = ledger.genesis();
         OpeningAccounts opening = AccountsFile.readBeside(genesis, ledger.genesisFile());
-        var nodes = new NodeQueries(ledger.operator(), new Verifier(genesis, Ed25519.SCHEME));
+        var nodes = new NodeQueries(ledger.operator(), ledger.verifier());
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
                 var audit = new Audit(runtime, ledger.clientKey(ledger.defaultMember()), nodes, opening, timeout)) {
             return audit.run(seal.stream().mapToLong(Seal::height).findFirst(), this::progress);

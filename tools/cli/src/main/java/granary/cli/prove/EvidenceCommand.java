@@ -7,13 +7,11 @@ import granary.cli.terminal.ExitCode;
 import granary.client.NodeQueries;
 import granary.client.file.EvidenceFile;
 import granary.client.file.HandoverFile;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verified;
-import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
@@ -89,11 +87,15 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
 
     private static int gather(CommonOptions common, @Nullable Path folder) {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            Epoch epoch = ledger.genesis();
-            var silent = new ArrayList<>(epoch.nodes());
+            var heard = new ArrayList<NodeId>();
+            Collection<EvidenceFile> files = ask(ledger, heard::add);
+            Epoch epoch = ledger.epoch();
+            List<NodeId> seated = epoch.terms().seated();
+            List<NodeId> silent =
+                    seated.stream().filter(node -> !heard.contains(node)).toList();
             var items = new ArrayList<Map<String, Object>>();
             var lines = new ArrayList<String>();
-            for (EvidenceFile file : ask(ledger, silent::remove)) {
+            for (EvidenceFile file : files) {
                 Map<String, Object> item = fields(file, epoch);
                 lines.add(sentence(file, epoch));
                 if (folder != null) {
@@ -102,9 +104,9 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
                 }
                 items.add(item);
             }
-            int answered = epoch.nodes().size() - silent.size();
+            int answered = seated.size() - silent.size();
             lines.add("%d of %d nodes answered, with %d items of evidence."
-                    .formatted(answered, epoch.nodes().size(), items.size()));
+                    .formatted(answered, seated.size(), items.size()));
             var shown = new LinkedHashMap<String, Object>();
             shown.put("evidence", items);
             shown.put("unanswered", silent.stream().map(NodeId::toString).toList());
@@ -115,9 +117,9 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
 
     /** Asks every node, and returns one item for each offence, however many nodes witnessed it. */
     private static Collection<EvidenceFile> ask(LedgerAccess ledger, Consumer<NodeId> answered) {
-        var queries = new NodeQueries(ledger.operator(), new Verifier(ledger.genesis(), Ed25519.SCHEME));
+        var queries = new NodeQueries(ledger.operator(), ledger.verifier());
         var asked = new TreeMap<NodeId, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
-        for (NodeId node : ledger.genesis().nodes()) {
+        for (NodeId node : ledger.epoch().terms().seated()) {
             Duration timeout = ledger.mayBeRunning(node) ? TIMEOUT : TIMEOUT_IF_STOPPED;
             asked.put(node, queries.evidence(node, timeout).handle((items, _) -> Optional.ofNullable(items)));
         }

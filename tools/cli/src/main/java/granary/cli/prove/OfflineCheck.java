@@ -7,9 +7,9 @@ import granary.client.file.HandoverFile;
 import granary.client.file.ProofFile;
 import granary.client.trade.SafeText;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.verify.Verifier;
+import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ final class OfflineCheck {
             names = "--handovers",
             paramLabel = "FILE",
             description =
-                    "The newest handovers, from a gateway's /v1/handovers. They show whether the file's signers have retired.")
+                    "The newest handovers, from a gateway's /v1/handovers. They show whether the file's signers have retired. The file 'directory' beside genesis is always read.")
     @Nullable
     Path handoversFile;
 
@@ -90,7 +90,9 @@ final class OfflineCheck {
     }
 
     private Verifier verifier() {
-        var verifier = new Verifier(GenesisFile.read(genesisFile), Ed25519.SCHEME);
+        Verifier verifier = DirectorySource.besideGenesis(GenesisFile.read(genesisFile), genesisFile)
+                .directory()
+                .verifier();
         try {
             return handoversFile == null
                     ? verifier

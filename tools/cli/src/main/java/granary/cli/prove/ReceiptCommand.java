@@ -79,7 +79,7 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
             }
             PaymentFile file = found.get();
             if (out != null) {
-                AtomicFile.writeOrFail(out, file.toJson(ledger.genesis()));
+                AtomicFile.writeOrFail(out, file.toJson(session.epoch()));
             }
             OfflineCheck.Proven proven = describe(file);
             common.print(proven.fields(), proven.forPeople());

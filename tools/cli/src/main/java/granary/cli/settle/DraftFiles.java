@@ -5,7 +5,7 @@ import granary.cli.terminal.ExitCode;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.protocol.crypto.Ed25519;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
@@ -17,8 +17,8 @@ import java.util.Set;
 final class DraftFiles {
     private DraftFiles() {}
 
-    static Draft read(Path file, Genesis genesis) {
-        return Draft.read(AtomicFile.read(file), new Verifier(genesis, Ed25519.SCHEME));
+    static Draft read(Path file, Epoch known) {
+        return Draft.read(AtomicFile.read(file), new Verifier(known, Ed25519.SCHEME));
     }
 
     /**

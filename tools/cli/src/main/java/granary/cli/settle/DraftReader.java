@@ -44,7 +44,7 @@ final class DraftReader {
             return new Opened(draft, given.isEmpty() ? namedIn(draft, new KeyFolder(common.dir())) : given);
         }
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            Draft draft = DraftFiles.read(file, ledger.genesis());
+            Draft draft = DraftFiles.read(file, ledger.epoch());
             return new Opened(draft, given.isEmpty() ? draft.signersIn(ledger.wallet()) : given);
         }
     }

@@ -169,7 +169,7 @@ public final class NettingCommand extends BaseCommand {
 
         @Override
         int run(LedgerAccess ledger, ProofBundle proofBundle, NettingScheme scheme) {
-            Draft draft = DraftFiles.read(file, ledger.genesis());
+            Draft draft = DraftFiles.read(file, ledger.epoch());
             Netting netting = Netting.in(draft.body().operations(), scheme)
                     .orElseThrow(() -> new TradeException(
                             TradeException.Reason.BAD_DRAFT,

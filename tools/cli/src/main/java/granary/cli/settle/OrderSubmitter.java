@@ -8,6 +8,7 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
@@ -40,7 +41,7 @@ record OrderSubmitter(
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
-            keep(order.transaction(), saved);
+            keep(order.transaction(), saved, session.epoch());
             // A conflict that was never ordered has no place, and its receipt is that of the rival.
             (saved.proof().isOwn() ? json : json.putObject("rival"))
                     .put("height", saved.height())
@@ -134,7 +135,7 @@ record OrderSubmitter(
     }
 
     /** The outcome is final whatever happens to these files, so a failure here must not look like a failed transaction. */
-    private void keep(Transaction transaction, Answer.Saved saved) {
+    private void keep(Transaction transaction, Answer.Saved saved, Epoch known) {
         try {
             new RememberedFloor(ledger.dir()).raise(saved.height());
         } catch (SetupException e) {
@@ -142,7 +143,7 @@ record OrderSubmitter(
         }
         try {
             if (receiptFile != null) {
-                AtomicFile.write(receiptFile, new ReceiptFile(transaction, saved.proof()).toJson(ledger.genesis()));
+                AtomicFile.write(receiptFile, new ReceiptFile(transaction, saved.proof()).toJson(known));
             }
         } catch (IOException e) {
             common.progress("granary: cannot write the receipt: %s. To get it, %s".formatted(e, retry));

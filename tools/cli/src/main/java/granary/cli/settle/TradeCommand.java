@@ -209,7 +209,7 @@ public final class TradeCommand extends BaseCommand {
         public Integer call() throws InterruptedException {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
-                Draft draft = DraftFiles.read(file, ledger.genesis());
+                Draft draft = DraftFiles.read(file, ledger.epoch());
                 common.sending()
                         .earlierTryMayHaveSent(
                                 draft.missing().isEmpty() && draft.opensMillis() <= System.currentTimeMillis());
@@ -262,7 +262,7 @@ public final class TradeCommand extends BaseCommand {
         public Integer call() {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
-                Draft old = DraftFiles.read(file, ledger.genesis());
+                Draft old = DraftFiles.read(file, ledger.epoch());
                 TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens));
                 if (old.closesMillis() >= System.currentTimeMillis()) {
                     throw new SetupException("it can still run until %s, and with a second draft both might"

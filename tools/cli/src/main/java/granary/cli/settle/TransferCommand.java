@@ -78,9 +78,9 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
     public Integer call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.memberFor(from), this::mayAsk)) {
-            if (executor != null && !ledger.genesis().execution().has(executor)) {
+            if (executor != null && !ledger.epoch().execution().has(executor)) {
                 throw new SetupException("--executor must be between 0 and "
-                        + (ledger.genesis().execution().size() - 1));
+                        + (ledger.epoch().execution().size() - 1));
             }
             if (sending.isDrafting()) {
                 return sending.run(

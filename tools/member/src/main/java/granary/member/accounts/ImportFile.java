@@ -117,7 +117,7 @@ public final class ImportFile {
             });
         }
         bad.refuseIfAny();
-        int limit = proofBundle.genesis().capacity().limitsOf(member).accounts();
+        int limit = proofBundle.epoch().capacity().limitsOf(member).accounts();
         if (rows.size() > limit - book.accounts()) {
             throw new SetupException(
                     "%s has %,d new accounts, but the member has %,d of the %,d that genesis allows it, so nothing was done"

@@ -41,14 +41,10 @@ public final class RootComparison {
     }
 
     private final NodeQueries nodes;
-    private List<Tally> tallies;
+    private List<Tally> tallies = List.of();
 
     RootComparison(NodeQueries nodes) {
         this.nodes = nodes;
-        tallies = nodes.verifier().epoch().terms().seated().stream()
-                .filter(node -> node.layer() == Layer.EXECUTION)
-                .map(executor -> new Tally(executor, true, 0, 0, null))
-                .toList();
     }
 
     List<Tally> tallies() {
@@ -57,6 +53,13 @@ public final class RootComparison {
 
     /** Takes attestations of consecutive heights. */
     void compare(List<Attestation> replayed) {
+        if (tallies.isEmpty()) {
+            // An auditor that began with an old directory has heard of the present executors by now.
+            tallies = nodes.verifier().epoch().terms().seated().stream()
+                    .filter(node -> node.layer() == Layer.EXECUTION)
+                    .map(executor -> new Tally(executor, true, 0, 0, null))
+                    .toList();
+        }
         List<CompletableFuture<Tally>> asked =
                 tallies.stream().map(tally -> compare(tally, replayed)).toList();
         tallies = asked.stream().map(CompletableFuture::join).toList();
