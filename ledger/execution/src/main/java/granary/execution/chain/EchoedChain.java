@@ -136,6 +136,7 @@ public final class EchoedChain {
         forks.enter(next.verifier());
         follower.enter(next.verifier());
         onSealed(opening);
+        startHeight = Math.min(startHeight, log.top().height());
         echoes.onSynced();
     }
 

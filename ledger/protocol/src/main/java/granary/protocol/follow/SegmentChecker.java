@@ -85,7 +85,8 @@ final class SegmentChecker {
                 head.epoch() < present.number() ? verifier.at(head.epoch() + 1).opening() : null;
         walk.stop();
         anchors.want(head.height() + 1);
-        if (opening != null && !opening.equals(nextOpening)) {
+        // No anchor is left after a head that lay above the opening block.
+        if (opening != null && (!opening.equals(nextOpening) || anchors.size() == 0)) {
             anchors.restartFrom(opening);
         }
         nextOpening = opening;

@@ -1,5 +1,6 @@
 package granary.storage.accept;
 
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
@@ -10,6 +11,8 @@ import granary.protocol.port.Writes;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import granary.storage.store.StorageTable;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this storage node may sign and whether it is ready, and durably records a loss of data until it has
@@ -39,6 +42,9 @@ public final class StorageReadiness {
         COMPLETE
     }
 
+    private static final Comparator<BlockHeader> BY_PROGRESS =
+            Comparator.comparingLong(BlockHeader::epoch).thenComparingLong(BlockHeader::timeMillis);
+
     private final Host host;
     private final Disk disk;
     private final PieceStore pieceStore;
@@ -50,8 +56,8 @@ public final class StorageReadiness {
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
-    /** The ledger time that it had reached when it last began to follow the chain again, perhaps on a higher branch. */
-    private long rewoundMillis;
+    /** The block that it had reached when it last began to follow the chain again, perhaps on a higher branch. */
+    private @Nullable BlockHeader rewoundFrom;
     /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
     private long historyEnd;
 
@@ -106,7 +112,9 @@ public final class StorageReadiness {
 
     /** The piece store is about to go back to the start of the chain. */
     public void onRewind() {
-        rewoundMillis = Math.max(rewoundMillis, pieceStore.followed().timeMillis());
+        if (isPastRewind(pieceStore.followed())) {
+            rewoundFrom = pieceStore.followed();
+        }
     }
 
     /** This node may have forgotten what it signed, just as at a start. The follower has renewed its start. */
@@ -116,7 +124,7 @@ public final class StorageReadiness {
     }
 
     public void review(ChainFollower follower) {
-        reachedTip = follower.hasReachedTip() && follower.head().timeMillis() >= rewoundMillis;
+        reachedTip = follower.hasReachedTip() && isPastRewind(follower.head());
         oldPromises.review(follower, pieceStore);
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() > pieceStore.horizonMillis();
@@ -161,6 +169,11 @@ public final class StorageReadiness {
                 ? "following the chain until nothing that it may have signed before this start can be ordered"
                 : "rebuilding " + missing.size() + " pieces that it lacks";
         return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
+    }
+
+    /** Retired keys can date a branch of their epoch at any time, so every block of a later epoch counts as past it. */
+    private boolean isPastRewind(BlockHeader head) {
+        return rewoundFrom == null || BY_PROGRESS.compare(head, rewoundFrom) >= 0;
     }
 
     private boolean hasFollowedToItsSeat() {

@@ -44,6 +44,9 @@ public final class ChaosRun {
     /** Every run ends with retries of expired ids. Above the seeds that tests fix, every third storm has them too. */
     static final long FIRST_SEED_WITH_RETRIES_IN_THE_STORM = 120;
 
+    /** Above the seeds that tests fix for other faults, every odd one amends the charter during its storm. */
+    static final long FIRST_SEED_WITH_AMENDMENTS = 201;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -61,6 +64,7 @@ public final class ChaosRun {
 
     private final Optional<TradeWorkload> trading;
     private final Optional<ClaimWorkload> claiming;
+    private final Optional<ChaosAmendments> amending;
     private final boolean hasSubtleLiars;
     private final boolean hasRetriesInTheStorm;
     private final List<Runnable> revivals = new ArrayList<>();
@@ -111,6 +115,9 @@ public final class ChaosRun {
                 business != WorkloadKind.TRANSFERS && seed > LAST_SEED_WITHOUT_SUBTLE_LIARS && random.nextInt(3) == 0;
         hasRetriesInTheStorm =
                 business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_RETRIES_IN_THE_STORM && seed % 3 == 0;
+        amending = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_AMENDMENTS && seed % 2 == 1
+                ? Optional.of(new ChaosAmendments(chaos, random.split()))
+                : Optional.empty();
     }
 
     /** For adding an observer, or wrapping nodes, before the run. */
@@ -179,6 +186,7 @@ public final class ChaosRun {
                 chaos.later(random.nextLong(chaosMillis), workload::retryExpired);
             }
         }
+        amending.ifPresent(members -> members.planWithin(chaosMillis));
         world.runFor(chaosMillis);
     }
 
@@ -196,6 +204,7 @@ public final class ChaosRun {
         chaos.end();
         world.setConditions(SimConditions.CALM);
         ledger.start();
+        amending.ifPresent(ChaosAmendments::finish);
         var sound = new ArrayList<>(world.nodes());
         for (Layer layer : Layer.values()) {
             List<SimNode> spent = chaos.budget().spentOn(layer);
@@ -247,6 +256,7 @@ public final class ChaosRun {
                 () -> sound.stream().allMatch(node -> holdsAll(node, last.height())));
         workload.retryExpired();
         workload.finish();
+        amending.ifPresent(ChaosAmendments::awaitRetirements);
         return last.height();
     }
 

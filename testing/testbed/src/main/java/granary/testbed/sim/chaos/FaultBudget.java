@@ -1,8 +1,11 @@
 package granary.testbed.sim.chaos;
 
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Set;
 /**
  * Keeps each layer within the faults that it promises to survive. Crashes, pauses and partitions are free, since they
  * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is ready.
+ * A vacant seat counts too, and so does a faulty leaver until its layer holds the earlier data.
  */
 final class FaultBudget implements Observer {
     private final Simulation ledger;
@@ -27,16 +31,36 @@ final class FaultBudget implements Observer {
 
     /** The nodes that count among the layer's faults now. */
     List<SimNode> spentOn(Layer layer) {
-        lost.removeIf(SimNode::isReady);
-        return ledger.world().nodes(layer).stream()
-                .filter(node ->
-                        !node.isHonest() || lost.contains(node) || node.disk().hasRot())
-                .toList();
+        lost.removeIf(node -> node.isReady() && ledger.world().nodes().contains(node));
+        return ledger.world().nodes(layer).stream().filter(this::isSpent).toList();
     }
 
     int left(Layer layer) {
-        return ledger.world().genesis().committee(layer).faults()
-                - spentOn(layer).size();
+        Committee committee = ledger.world().epoch().committee(layer);
+        int vacant = committee.size() - ledger.world().nodes(layer).size();
+        return committee.faults() - vacant - spentOn(layer).size() - spentOnLeavers(committee);
+    }
+
+    private int spentOnLeavers(Committee committee) {
+        SimWorld world = ledger.world();
+        Epoch epoch = world.epoch();
+        Epoch before = epoch.at(Math.max(0, epoch.number() - 1));
+        long complete = world.nodes(committee.layer()).stream()
+                .filter(node -> node.isUp()
+                        && !isSpent(node)
+                        && node.epoch().number() == epoch.number()
+                        && node.membership().complete())
+                .count();
+        return complete >= committee.liveQuorum()
+                ? 0
+                : (int) epoch.terms().leaversSince(before.terms()).stream()
+                        .filter(seat ->
+                                seat.layer() == committee.layer() && isSpent(world.holderOf(before.keyOf(seat))))
+                        .count();
+    }
+
+    private boolean isSpent(SimNode node) {
+        return !node.isHonest() || lost.contains(node) || node.disk().hasRot();
     }
 
     /** The honest nodes of which any one could become faulty now. */

@@ -88,7 +88,7 @@ final class ForkStorm {
     private void showSome(Branch branch) {
         for (Layer layer : List.of(Layer.STORAGE, Layer.EXECUTION)) {
             List<SimNode> nodes = world.nodes(layer);
-            int most = random.nextBoolean() ? world.genesis().committee(layer).faults() : nodes.size();
+            int most = random.nextBoolean() ? world.epoch().committee(layer).faults() : nodes.size();
             chaos.someOf(nodes, random.nextInt(most + 1)).forEach(node -> ordering.show(node.id(), branch));
         }
     }

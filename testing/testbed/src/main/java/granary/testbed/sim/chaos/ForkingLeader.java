@@ -62,7 +62,7 @@ final class ForkingLeader implements Observer {
             return false;
         }
         var budget = new BlockBudget(
-                chaos.world().genesis().capacity(),
+                leader.epoch().capacity(),
                 grandparent.reservations(),
                 header.timeMillis() - grandparent.header().timeMillis());
         Block block = Block.after(

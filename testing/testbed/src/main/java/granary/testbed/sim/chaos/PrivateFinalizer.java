@@ -168,7 +168,7 @@ final class PrivateFinalizer implements Observer {
     }
 
     private int quorum() {
-        return chaos.world().genesis().ordering().quorum();
+        return chaos.world().epoch().ordering().quorum();
     }
 
     private void tell(SimProcess liar, SimProcess listener, Message message) {

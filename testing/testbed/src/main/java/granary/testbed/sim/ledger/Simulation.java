@@ -6,6 +6,9 @@ import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.ordering.OrderingNode;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.Vote;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -29,6 +32,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -204,8 +208,8 @@ public final class Simulation {
         OneChain chain = checkers.chain();
         chain.allowForks();
         var forking = new ForkingOrdering(
-                world.keys().verifier(),
-                vote -> world.keys().quorum(Layer.ORDERING, vote),
+                world.verifier(),
+                this::orderersQuorum,
                 LongStream.rangeClosed(1, chain.tip().height())
                         .mapToObj(chain::block)
                         .toList(),
@@ -217,6 +221,16 @@ public final class Simulation {
             orderer.start();
         }
         return forking;
+    }
+
+    private CommitteeSignatures orderersQuorum(Vote vote) {
+        var bySeat = new TreeMap<Integer, Signature>();
+        ordering().stream()
+                .limit(world.epoch().ordering().quorum())
+                .forEach(node -> bySeat.put(
+                        node.id().index(),
+                        node.identity().signer().sign(world.epoch().bytesToSign(vote))));
+        return CommitteeSignatures.of(bySeat);
     }
 
     public static NodeFactory honestProgram(TestGenesis keys, Layer layer, ExecutionTuning tuning) {

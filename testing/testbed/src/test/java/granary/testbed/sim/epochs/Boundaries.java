@@ -21,8 +21,6 @@ final class Boundaries {
     /** No transfer waits longer than this at a boundary. */
     static final long PROMISED_WAIT_MILLIS = 2000;
 
-    static final NetworkSize MEDIUM = new NetworkSize(7, 9, 7);
-
     /** Newcomers catch up, and holders fill their gaps, in about a third of this. */
     private static final long CHANGE_MILLIS = 30_000;
 
