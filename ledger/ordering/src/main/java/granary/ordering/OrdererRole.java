@@ -141,7 +141,10 @@ sealed interface OrdererRole {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(tree.chain().head().height());
+            return new NodeStatus(
+                    NodeStatus.State.CATCHING_UP,
+                    tree.chain().head().height(),
+                    "it has left, and only serves its blocks");
         }
     }
 }

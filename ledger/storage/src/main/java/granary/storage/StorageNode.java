@@ -135,6 +135,7 @@ public final class StorageNode implements NodeMachine {
         switch (message) {
             case PieceRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
+            case Repairing _ when sender instanceof Guest newcomer -> repairer.onRepairing(newcomer.seat());
             case Pieces pieces when Guest.isLeaver(sender, Layer.STORAGE) -> repairer.onPieces(sender, pieces);
             default -> {
                 if (sender instanceof NodeId node && !hasLeft) {

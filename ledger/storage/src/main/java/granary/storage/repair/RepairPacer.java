@@ -40,7 +40,7 @@ final class RepairPacer {
     /** This never exceeds the cost of the backlog, because repairs are charged to it first. */
     private long creditBytes;
 
-    /** Newcomers have no links to each other, so they cannot announce themselves. */
+    /** Newcomers have no links to each other, so none hears the others announce themselves. */
     private long otherNewcomers;
 
     RepairPacer(Committee storage, Clock clock) {

@@ -67,8 +67,8 @@ final class TruthfulReadiness implements Observer {
     public void stopped(SimProcess process) {
         notYetReady.remove(process);
         if (process instanceof SimNode node && node.isIn(Layer.ORDERING)) {
-            notYetReady
-                    .values()
+            notYetReady.values().stream()
+                    .filter(start -> start.epoch().terms().seat(node.id()).key().equals(node.key()))
                     .forEach(start -> start.ordererHeights()[node.id().index()] = 0);
         }
     }
