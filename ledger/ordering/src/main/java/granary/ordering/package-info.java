@@ -27,6 +27,14 @@
  * node that lacks one asks for it ({@code BackfillClient}), and one that is stuck repeats its votes and the certificate that
  * opened its view ({@code VoteBroadcaster}). A node far behind jumps to the tip and fills in history below it ({@code BlockSync}).
  *
+ * <h2>Epochs</h2>
+ *
+ * A leader proposes an <b>opening block</b> as soon as a pending charter's nodes are ready. Its header has the first view of the
+ * next epoch, so it can have no child in this one, and a leader that would extend it proposes it again. Once it is final the orderer
+ * votes no more ({@code EpochEnd}). When the handover comes, the node raises its watermark to that view and starts afresh, with the
+ * rollback check. It takes a new fence if its old one is above the opening block's parent. A newcomer catches up as after a lost
+ * disk ({@code NewcomerSync}), a leaver only serves the chain, and a vacant seat is an absent leader.
+ *
  * <h2>The packages</h2>
  *
  * <p>{@code consensus} has the rules of Simplex. It uses {@code proposal} to build and validate blocks, {@code vote} to
@@ -58,7 +66,7 @@
  *   <li>It signs nothing until it has caught up after a start, and nothing ever at or below its fence or its watermark.
  *   <li>A final block names only certified batches, each at a block time between its cut and its expiry, and none that
  *       an earlier block names.
- *   <li>No final block overdraws a reservation or the spare, so the chain grows no faster than genesis allows.
+ *   <li>No final block overdraws a reservation or the spare, so the chain grows no faster than its charter allows.
  *   <li>Final blocks are kept for ever, and a node that lacks any is not ready.
  *   <li>Every final block that a node holds can be served and proven, however far it lies below a finalization.
  * </ul>

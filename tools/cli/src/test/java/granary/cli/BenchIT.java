@@ -59,6 +59,22 @@ class BenchIT {
     private final StringWriter err = new StringWriter();
 
     @Test
+    void nodesThatAreReplacedAtOneTimeShareAnAmendment() throws IOException {
+        Files.writeString(folder.resolve("faults.csv"), """
+                at_ms,action,target,duration_ms
+                0,replace,ordering:0,0
+                0,replace,disperser:0,0
+                0,replace,execution:0,0
+                """);
+
+        JsonNode summary = bench("--accounts 500 --rate 50 --duration 15 --seed 1 --faults @faults.csv");
+
+        assertThat(err.toString()).contains("epoch 1 has begun").doesNotContain("epoch 2");
+        assertThat(summary.get("unanswered").asInt()).isZero();
+        assertThat(summary.get("not_ready")).isEmpty();
+    }
+
+    @Test
     void aTraceGetsItsOutcomesWhileNodesFail() throws IOException {
         String steadyRows = IntStream.range(0, 250)
                 .mapToObj(row -> "%d,%d,%d,%d,1,\n".formatted(20_000 * row, 100 + row, 10 + row, 11 + row))

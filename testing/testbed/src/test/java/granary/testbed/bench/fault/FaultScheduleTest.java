@@ -34,6 +34,16 @@ class FaultScheduleTest {
     }
 
     @Test
+    void aNodeThatIsDownCanBeReplacedAndThatSetsNoSwitch() {
+        node.begin(NodeFault.KILL);
+        node.begin(NodeFault.REPLACE);
+        node.end(NodeFault.KILL);
+        node.end(NodeFault.REPLACE);
+
+        assertThat(steps()).containsExactly("kill", "replace", "start", "switches []");
+    }
+
+    @Test
     void aRestartedLiarLiesOn() {
         node.begin(new LieFault(Lie.DISPERSER_WITHHOLD));
         node.begin(NodeFault.ROLLBACK);
