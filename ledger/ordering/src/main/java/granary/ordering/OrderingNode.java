@@ -6,6 +6,7 @@ import granary.ordering.chain.WriteCoalescingDisk;
 import granary.ordering.consensus.NewcomerSync;
 import granary.ordering.consensus.Simplex;
 import granary.ordering.vote.VoteSigner;
+import granary.protocol.charter.Charter;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.serve.ChainServer;
@@ -26,6 +27,7 @@ import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.Writes;
+import java.util.Optional;
 
 /**
  * The entry point of an ordering node. The chain, its server and the vote signer last as long as the node. All else is an
@@ -80,6 +82,13 @@ public final class OrderingNode implements NodeMachine {
     @Override
     public NodeStatus status() {
         return role.status();
+    }
+
+    @Override
+    public Optional<String> obstacleTo(Charter charter) {
+        return Optional.of(status())
+                .filter(status -> status.state() != NodeStatus.State.READY)
+                .map(NodeStatus::detail);
     }
 
     @Override

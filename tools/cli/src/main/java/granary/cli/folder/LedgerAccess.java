@@ -28,7 +28,7 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
         return open(dir, List.of());
     }
 
-    /** @param contacts addresses of nodes, for a member whose folder knows of none that is still in use */
+    /** Also dials these addresses of nodes, for a member whose folder knows of none that is still in use. */
     static LedgerAccess open(Path dir, List<Address> contacts) {
         return MemberFolder.exists(dir)
                 ? new MemberLedgerAccess(MemberFolder.open(dir), contacts)

@@ -236,7 +236,7 @@ public final class CharterCommand extends BaseCommand {
         /** Nodes may lie, so the most frequent answer is reported. */
         private int report(AmendmentDraft draft, List<Optional<AmendmentRefusal>> answers) {
             Optional<AmendmentRefusal> refusal = answers.stream()
-                    .max(Comparator.comparing(answer -> Collections.frequency(answers, answer)))
+                    .max(Comparator.comparingInt(answer -> Collections.frequency(answers, answer)))
                     .orElseThrow(() -> new TradeException(
                             TradeException.Reason.UNANSWERED, "no node answered. It is safe to submit again"));
             if (refusal.isEmpty()) {
