@@ -44,6 +44,11 @@ test('a client and its gateway follow the handover, and an old payment is proven
     await verify(before, '--handovers', await fileWith('handovers.json', await get('/v1/handovers'))),
     /^Genuine, but historic/,
   );
+  const { origin, id, body_hash } = JSON.parse(before);
+  const journey = JSON.parse(await get(`/v1/transactions/${origin}/${id}/${body_hash}/journey`));
+  assert.ok(verifyReceiptFile(founding, journey.receipt_file).genuine);
+  assert.equal(JSON.parse(await get(`/v1/blocks/${genesis.epoch.opening.height}`)).leader, null);
+  assert.doesNotMatch(await get('/v1/network'), /"down"/);
   const late = await payment(621n, 622n, 1n, newTransactionId(Date.now() - 2 * genesis.timing.idWindowMillis));
   assert.equal((await client.submit(late, PATIENTLY)).status, 'expired');
 });

@@ -7,6 +7,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class NetworkMonitor {
             Runnable eachSecond) {
         this.provenFaults = provenFaults;
         epoch = verifier.epoch();
-        operator = OperatorClient.connect(runtime, epoch, clientKey);
+        operator = OperatorClient.connect(runtime, DirectorySource.of(directory.get()), clientKey);
         statusPoller = new NodeStatusPoller(epoch, operator, chain);
         blocks = new BlockSource(
                 runtime,
