@@ -4,8 +4,10 @@ import granary.execution.ExecutionTuning;
 import granary.execution.index.IndexMode;
 import granary.localnet.NetworkPlan;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.testbed.byzantine.plan.AttackIntensity;
+import granary.testbed.sim.NodeFactory;
 import granary.testbed.sim.SimAdversary;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimNode;
@@ -65,16 +67,18 @@ public final class LoadRun {
                 plan.size(), Timing.STANDARD, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), plan.capacity(), meter);
         world = new SimWorld(plan.seed(), keys, plan.hardware(), meter);
         world.setConditions(CONDITIONS);
-        ExecutionTuning tuning = ExecutionTuning.STANDARD.with(IndexMode.OFF);
-        keys.genesis()
-                .nodes()
-                .forEach(node -> world.create(node, Simulation.honestProgram(keys, node.layer(), tuning)));
+
+        keys.genesis().nodes().forEach(node -> world.create(node, programOf(node, keys)));
         adversary = new SimAdversary(world, AttackIntensity.REAL.withTransactionBytes(plan.transactionBytes()));
         members = IntStream.range(0, MEMBERS)
                 .mapToObj(member -> new MemberLoad(world, plan, meter, log, adversary.enlist(new MemberId(member))))
                 .toList();
         faults = new SimFaults(world, plan, adversary, this::clientOf);
         plan.faults().forEach(fault -> leftOut.addAll(fault.target().members()));
+    }
+
+    static NodeFactory programOf(NodeId node, TestGenesis keys) {
+        return Simulation.honestProgram(keys, node.layer(), ExecutionTuning.STANDARD.with(IndexMode.OFF));
     }
 
     public SimWorld world() {

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -30,6 +29,7 @@ final class SimFaults {
     private final SimWorld world;
     private final LoadPlan plan;
     private final SimAdversary adversary;
+    private final SimReplacements replacements;
     private final IntFunction<SimProcess> clientOf;
     private final Map<SimNode, FaultedNode> nodes = new HashMap<>();
     private final Map<AccessLink, List<FaultAction>> linkFaults = new HashMap<>();
@@ -40,6 +40,7 @@ final class SimFaults {
         this.plan = plan;
         this.adversary = adversary;
         this.clientOf = clientOf;
+        replacements = new SimReplacements(world);
         for (PlannedFault fault : plan.faults()) {
             if (fault.action() instanceof LinkFault) {
                 continue;
@@ -57,11 +58,14 @@ final class SimFaults {
     /** Now is time 0. */
     void start() {
         for (PlannedFault fault : plan.faults()) {
-            candidates(fault)
-                    .forEach(node -> nodes.computeIfAbsent(
-                            node, _ -> new FaultedNode(new SimNodeControls(node, adversary, plan.powerLoss()))));
+            candidates(fault).forEach(this::faulted);
             world.after(fault.atMillis(), () -> strike(fault));
         }
+    }
+
+    private FaultedNode faulted(SimNode node) {
+        return nodes.computeIfAbsent(
+                node, _ -> new FaultedNode(new SimNodeControls(node, adversary, replacements, plan.powerLoss())));
     }
 
     private void strike(PlannedFault fault) {
@@ -85,7 +89,7 @@ final class SimFaults {
         if (action instanceof LieFault) {
             victim.markFaulty();
         }
-        Objects.requireNonNull(nodes.get(victim)).begin(action);
+        faulted((SimNode) victim).begin(action);
     }
 
     private void end(FaultAction action, SimProcess victim) {
@@ -95,7 +99,7 @@ final class SimFaults {
         } else if (action instanceof LieFault lying && victim instanceof SimClient<?> client) {
             adversary.end(lying.lie(), new MemberId(client.member()));
         } else {
-            Objects.requireNonNull(nodes.get(victim)).end(action);
+            faulted((SimNode) victim).end(action);
         }
     }
 

@@ -1,6 +1,5 @@
 package granary.testbed.sim.load;
 
-import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultAction;
 import granary.testbed.bench.fault.NodeControls;
 import granary.testbed.sim.SimAdversary;
@@ -13,6 +12,7 @@ import java.util.SortedSet;
 final class SimNodeControls implements NodeControls {
     private final SimNode node;
     private final SimAdversary adversary;
+    private final SimReplacements replacements;
     private final boolean powerLoss;
 
     /** As it was at time 0. */
@@ -21,7 +21,8 @@ final class SimNodeControls implements NodeControls {
     private int kills;
     private boolean paused;
 
-    SimNodeControls(SimNode node, SimAdversary adversary, boolean powerLoss) {
+    SimNodeControls(SimNode node, SimAdversary adversary, SimReplacements replacements, boolean powerLoss) {
+        this.replacements = replacements;
         this.node = node;
         this.adversary = adversary;
         this.powerLoss = powerLoss;
@@ -76,7 +77,7 @@ final class SimNodeControls implements NodeControls {
 
     @Override
     public void replace() {
-        throw new SetupException("only 'bench' can replace a node by a faults file");
+        replacements.replace(node.id());
     }
 
     @Override
