@@ -7,7 +7,9 @@ import granary.ordering.view.ViewDeadline;
 import granary.ordering.view.ViewState;
 import granary.ordering.vote.RollbackCheck;
 import granary.ordering.vote.VoteSigner;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
 import granary.protocol.port.Clock;
@@ -136,7 +138,7 @@ final class OrderingReadiness {
 
     /** An operator who sees "ready" may wipe the next node, so readiness must survive a power cut. */
     private void syncHistoryOnceComplete() {
-        if (!hasCaughtUp() || chain.missingBlocks() > 0 || chain.head().view() < voteSigner.fence()) {
+        if (!hasCaughtUp() || chain.missingBlocks() > 0 || isBelowFence()) {
             history = History.INCOMPLETE;
         } else if (history == History.INCOMPLETE) {
             history = History.SYNCING;
@@ -147,6 +149,13 @@ final class OrderingReadiness {
                 }
             });
         }
+    }
+
+    /** The next epoch's opening block counts as its parent, since a fence above that parent is renewed on entering. */
+    private boolean isBelowFence() {
+        BlockHeader head = chain.head();
+        boolean opensNextEpoch = head.epoch() > Epoch.numberOfView(certificates.currentView());
+        return (opensNextEpoch ? head.parentView() : head.view()) < voteSigner.fence();
     }
 
     private Optional<String> whyCatchingUp() {
@@ -188,7 +197,7 @@ final class OrderingReadiness {
         if (chain.missingBlocks() > 0) {
             return Optional.of(chain.missingBlocks() + " older blocks are still missing");
         }
-        if (chain.head().view() < voteSigner.fence()) {
+        if (isBelowFence()) {
             return Optional.of("waiting for a final block at or above its fence, view " + voteSigner.fence());
         }
         return history == History.COMPLETE ? Optional.empty() : Optional.of("syncing the blocks that it fetched");

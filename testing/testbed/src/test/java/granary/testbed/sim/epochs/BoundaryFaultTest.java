@@ -13,12 +13,14 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.MembershipMessage;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Receipt;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
@@ -74,6 +76,33 @@ class BoundaryFaultTest {
         deleteLeavers(ledger, amendment);
         workload.finish();
         replayFromGenesis(ledger);
+    }
+
+    @Test
+    @Slow
+    void anOrdererIsNotReadyWhileTheBoundaryIsStillToFenceItAgain() {
+        for (int wipeMillis = 0; wipeMillis < 400; wipeMillis += 20) {
+            Simulation ledger = running(wipeMillis, NetworkSize.SMALL);
+            SimWorld world = ledger.world();
+            var payers = new Payers(ledger, 50);
+            SimNetwork.Rule noHandover = world.links()
+                    .drop(sent -> sent.message() instanceof MembershipMessage.Notice notice && notice.echo() != null);
+            var amendment = new SimAmendment(world);
+            world.after(wipeMillis, ledger.ordering().getFirst()::wipe);
+            world.after(250, amendment::begin);
+            awaitOpeningBlock(ledger);
+            world.runFor(200);
+
+            if (ledger.ordering().getFirst().isReady()) {
+                ledger.ordering().getLast().replaceDisk(SimDisk.Copy.EMPTY);
+            }
+            noHandover.lift();
+
+            world.runUntil(amendment::isEnacted);
+            ledger.start();
+            payers.finish();
+            saveInNewestEpoch(ledger);
+        }
     }
 
     @Test
