@@ -34,7 +34,7 @@ final class DirectoryStore {
                 return stored;
             }
 
-            /** A change of epoch waits for this, so it does not queue behind other tasks. */
+            // A change of epoch waits for this, so it does not queue behind other tasks.
             @Override
             public void save(Directory directory, Runnable durable) {
                 Thread.ofPlatform().daemon().name("directory").start(() -> saveFor(incarnation, directory, durable));

@@ -2,6 +2,7 @@ package granary.runtime;
 
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.DiskMembership;
@@ -214,7 +215,7 @@ public final class NodeHost implements AutoCloseable {
             }
             var opened = new GroupCommitDisk(openInThisFormat(), next, next::fail, metrics);
             disk = opened;
-            if (!hasDiskHeader(opened::get)) {
+            if (!hasDiskHeader(opened::get) && identity.role() != Role.NEWCOMER) {
                 LOG.warn(
                         "{} holds no data, so {} has lost its disk and will recover it. If the disk is merely not mounted, mount it",
                         folder,

@@ -278,8 +278,9 @@ public final class Links implements Network {
 
     void received(Peer sender, byte[] frame) {
         receivingBytes = frame.length;
-        if (sender instanceof Outsider && links.get(sender) instanceof Link link) {
-            link.rest(OUTSIDER_REST_MILLIS);
+        Link outsider = sender instanceof Outsider ? links.get(sender) : null;
+        if (outsider != null) {
+            outsider.rest(OUTSIDER_REST_MILLIS);
         }
         var rule = new LinkRule(sender, roster.self());
         Wire.Tagged sent;
