@@ -180,8 +180,10 @@ public final class JvmOptions {
         return HeapRequirement.of(directory.epoch()).oneLedgerMebibytes();
     }
 
-    /** Returns the most that an executor may need, while it replays history. Only what is used is resident. */
-    /** A pending amendment counts, so that a restart makes an executor ready for it. */
+    /**
+     * Returns the most that an executor may need, while it replays history. Only what is used is resident. A pending
+     * amendment counts, so that a restart makes an executor ready for it.
+     */
     private static long mostHeapMib(Directory directory) {
         Terms next = directory
                 .amendment()
