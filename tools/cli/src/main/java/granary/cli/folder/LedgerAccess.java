@@ -15,6 +15,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.DirectoryFile;
 import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
+import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +31,9 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
 
     /** Also dials these addresses of nodes, for a member whose folder knows of none that is still in use. */
     static LedgerAccess open(Path dir, List<Address> contacts) {
+        if (!contacts.isEmpty() && !MemberFolder.exists(dir)) {
+            throw new SetupException("--contact is for a member's folder, and " + dir + " is not one");
+        }
         return MemberFolder.exists(dir)
                 ? new MemberLedgerAccess(MemberFolder.open(dir), contacts)
                 : new DemoLedgerAccess(LocalNetwork.open(dir));
