@@ -6,6 +6,7 @@ import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
+import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OutcomeResolver;
 import granary.client.outcome.TransactionWatcher;
 import granary.client.peer.ClockCheck;
@@ -81,6 +82,8 @@ public final class ClientMachine implements Machine {
     private final ReceiptWatcher receiptWatcher;
     private final TransactionOutbox outbox;
     private final OutcomeResolver<PendingTransaction> resolver;
+    private final LapsedTransactions lapsed;
+    private final OutcomeResolver<LapsedTransactions.Lapsed> lapsedResolver;
     private final LedgerClock ledger;
     private final ClockCheck clockCheck;
     private final EarlyTransactions earlyTransactions;
@@ -110,7 +113,9 @@ public final class ClientMachine implements Machine {
         var watching = new Host(host.clock(), watches, host.workers(), host.monitor(), host.random());
         receiptWatcher = new ReceiptWatcher(watching, epoch, member, new ExecutorSelector(epoch, member, peerHealth));
         var window = new SendWindow(epoch, member, host.clock());
-        outbox = new TransactionOutbox(epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher);
+        lapsed = new LapsedTransactions(watching, epoch.timing(), new ExecutorSelector(epoch, member, peerHealth));
+        lapsedResolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, lapsed);
+        outbox = new TransactionOutbox(epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher, lapsed);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
         earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing());
         transactionWatcher = new TransactionWatcher(
@@ -253,6 +258,7 @@ public final class ClientMachine implements Machine {
         } else if (peer instanceof NodeId node && node.layer() == Layer.EXECUTION) {
             receiptWatcher.connected(node, outbox.launched());
             transactionWatcher.connected(node);
+            lapsed.connected(node);
             reads.connected(node);
             indexers.connected(node);
             keyLogServers.connected(node);
@@ -330,8 +336,9 @@ public final class ClientMachine implements Machine {
         transactionWatcher.answered(executor, answers);
         boolean forSubmitted = offer.test(resolver);
         boolean forWatched = !transactionWatcher.isIdle() && offer.test(watcherResolver);
+        boolean forLapsed = !lapsed.isIdle() && offer.test(lapsedResolver);
         boolean askedFor = watches.takeAnswers(executor, answers);
-        if (!askedFor && !forSubmitted && !forWatched) {
+        if (!askedFor && !forSubmitted && !forWatched && !forLapsed) {
             host.network().unwanted(executor);
         }
     }

@@ -24,10 +24,13 @@ import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Verifies executors' replies about transactions, and turns them into answers. Nothing else decides an outcome. */
 public final class OutcomeResolver<I extends OutcomeQuery> {
@@ -37,12 +40,56 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
      */
     private static final long FOLLOW_UP_MILLIS = 2000;
 
+    /** The most absences of one executor that are checked together. */
+    private static final int ABSENCES_TOGETHER = 128;
+
+    /** The heap that an absence takes while it waits for its check. */
+    private static final long ABSENCE_BYTES = 512;
+
+    /** One executor's absences, which more may join until their check begins. */
+    private final class AbsenceGroup {
+        private final NodeId executor;
+        private final Map<I, Signed<Absence>> claims = new LinkedHashMap<>();
+
+        AbsenceGroup(NodeId executor) {
+            this.executor = executor;
+        }
+
+        void queueWith(I query, Signed<Absence> absence) {
+            claims.put(query, absence);
+            gathering.put(executor, this);
+            if (!responseVerifier.run(
+                    executor, ABSENCES_TOGETHER * ABSENCE_BYTES, this::close, this::check, this::onChecked)) {
+                gathering.remove(executor, this);
+            }
+        }
+
+        private boolean close() {
+            gathering.remove(executor, this);
+            claims.keySet()
+                    .removeIf(query -> !query.isOpen() || query.absences().has(executor));
+            return !claims.isEmpty();
+        }
+
+        private List<Verdict<Signed<Absence>>> check() {
+            return verifier.execution().absences(List.copyOf(claims.values()));
+        }
+
+        private void onChecked(List<Verdict<Signed<Absence>>> verdicts) {
+            Iterator<Verdict<Signed<Absence>>> each = verdicts.iterator();
+            for (I query : claims.keySet()) {
+                collect(executor, each.next(), query, query.absences(), OutcomeResolver.this::concludeExpiry);
+            }
+        }
+    }
+
     private final Verifier verifier;
     private final ResponseVerifier responseVerifier;
     private final PeerHealth peerHealth;
     private final LedgerClock ledger;
     private final Floor floor;
     private final OpenOutcomeQueries<I> openQueries;
+    private final Map<NodeId, AbsenceGroup> gathering = new HashMap<>();
     private long followedUpMillis = LedgerClock.NEVER;
 
     public OutcomeResolver(
@@ -83,57 +130,61 @@ public final class OutcomeResolver<I extends OutcomeQuery> {
         return !blocks.isEmpty();
     }
 
+    /** Absences come by the thousand after a long outage, so those of one executor that wait together are checked together. */
     public boolean absent(NodeId executor, Signed<Absence> absence) {
         I query = openQueries.find(absence.statement().key());
-        return query != null
-                && collect(
-                        executor,
-                        absence,
-                        verifier.execution()::absence,
-                        query,
-                        query.absences(),
-                        this::concludeExpiry);
+        if (query == null || !isOwn(executor, absence) || query.absences().has(executor)) {
+            return false;
+        }
+        AbsenceGroup group = gathering.get(executor);
+        if (group != null && group.claims.size() < ABSENCES_TOGETHER) {
+            group.claims.putIfAbsent(query, absence);
+        } else {
+            new AbsenceGroup(executor).queueWith(query, absence);
+        }
+        return true;
     }
 
     public boolean displaced(NodeId executor, Signed<Displacement> displacement) {
         I query = openQueries.find(displacement.statement().key());
-        return query != null
-                && collect(
-                        executor,
-                        displacement,
-                        verifier.outcomes()::displacement,
-                        query,
-                        query.displacements(),
-                        this::concludeConflict);
+        if (query == null
+                || !isOwn(executor, displacement)
+                || query.displacements().has(executor)) {
+            return false;
+        }
+        responseVerifier.run(
+                executor,
+                0,
+                () -> query.isOpen() && !query.displacements().has(executor),
+                () -> verifier.outcomes().displacement(displacement),
+                verdict -> collect(executor, verdict, query, query.displacements(), this::concludeConflict));
+        return true;
     }
 
-    /** Checks an executor's signature that a body has no result, adds it to the others, and tries to conclude. */
-    private <S extends Signable> boolean collect(
+    private boolean isOwn(NodeId executor, Signed<?> signed) {
+        if (signed.signer() != executor.index()) {
+            peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
+        }
+        return signed.signer() == executor.index();
+    }
+
+    /** Adds an executor's valid signature that a body has no result to the others, and tries to conclude. */
+    private <S extends Signable> void collect(
             NodeId executor,
-            Signed<S> signed,
-            Function<Signed<S>, Verdict<Signed<S>>> check,
+            Verdict<Signed<S>> verdict,
             I query,
             ExecutorSignatures<S> collected,
             Consumer<I> conclude) {
-        if (signed.signer() != executor.index()) {
-            peerHealth.ban(executor, Fault.UNEXPECTED_MESSAGE);
-            return false;
+        switch (verdict) {
+            case Verified<Signed<S>> verified -> {
+                collected.add(verified);
+                if (query.isOpen()) {
+                    conclude.accept(query);
+                    openQueries.send();
+                }
+            }
+            case Rejected<Signed<S>>(Fault fault) -> peerHealth.ban(executor, fault);
         }
-        boolean isNew = !collected.has(executor);
-        responseVerifier.run(
-                executor, 0, () -> query.isOpen() && !collected.has(executor), () -> check.apply(signed), verdict -> {
-                    switch (verdict) {
-                        case Verified<Signed<S>> verified -> {
-                            collected.add(verified);
-                            if (query.isOpen()) {
-                                conclude.accept(query);
-                                openQueries.send();
-                            }
-                        }
-                        case Rejected<Signed<S>>(Fault fault) -> peerHealth.ban(executor, fault);
-                    }
-                });
-        return isNew;
     }
 
     private boolean isWanted(ProvenResult proven) {

@@ -41,6 +41,11 @@ public final class LedgerClock {
     /** The steady clock's time minus ledger time, for the seal that arrived soonest after it was made. */
     private long offsetMillis;
 
+    /** The same, without any allowance for clocks that drift or are set back. */
+    private long leastOffsetMillis = Long.MAX_VALUE;
+
+    private long lagMillis;
+
     public LedgerClock(Clock clock) {
         this.clock = clock;
     }
@@ -56,6 +61,7 @@ public final class LedgerClock {
         // The offset may rise by 1% of the elapsed time, so that it follows clocks that drift apart.
         offsetMillis = first ? offset : Math.min(offset, offsetMillis + Math.ceilDiv(now - heardMillis, 100));
         followClocksSetBack(seal, offset);
+        measureLag(seal, offset);
         if (!first) {
             boolean quick = (seal.timeMillis() - sealedMillis) / (seal.height() - height) <= Timing.SLOW_BLOCK_MILLIS;
             slow = !quick && !wereQuick;
@@ -85,7 +91,7 @@ public final class LedgerClock {
      * waited to be run, unless the only executor that was asked is slow or lies.
      */
     public long lagMillis() {
-        return height < 0 ? 0 : heardMillis - offsetMillis - sealedMillis;
+        return lagMillis;
     }
 
     /** Returns the ledger time of the highest seal. */
@@ -103,6 +109,13 @@ public final class LedgerClock {
         }
         long bySealsMillis = clock.steadyMillis() - offsetMillis;
         return slow ? Math.clamp(clock.wallMillis(), bySealsMillis, bySealsMillis + MAX_TRAVEL_MILLIS) : bySealsMillis;
+    }
+
+    /** The allowance for drift would hide a lag that lasts for minutes, so it does not count if the wall clock shows the lag too. */
+    private void measureLag(Seal seal, long offset) {
+        leastOffsetMillis = Math.min(leastOffsetMillis, offset);
+        long lastingMillis = Math.min(offset - leastOffsetMillis, clock.wallMillis() - seal.timeMillis());
+        lagMillis = Math.max(offset - offsetMillis, lastingMillis);
     }
 
     /**

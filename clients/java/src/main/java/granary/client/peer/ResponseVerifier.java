@@ -64,9 +64,9 @@ public final class ResponseVerifier {
         this.ledger = ledger;
     }
 
-    /** Queues a check. If the sender has too much queued, the check is dropped as if its message had been lost. */
-    public <T> void run(NodeId sender, long bytes, BooleanSupplier wanted, Supplier<T> task, Consumer<T> done) {
-        enqueue(sender, new Check(BASE_BYTES + bytes, () -> wanted.getAsBoolean() && start(task, done)));
+    /** Queues a check. If the sender has too much queued, it is dropped as if its message had been lost, and this returns false. */
+    public <T> boolean run(NodeId sender, long bytes, BooleanSupplier wanted, Supplier<T> task, Consumer<T> done) {
+        return enqueue(sender, new Check(BASE_BYTES + bytes, () -> wanted.getAsBoolean() && start(task, done)));
     }
 
     /**
@@ -124,7 +124,7 @@ public final class ResponseVerifier {
     }
 
     /** A check of any size may start at once, so that no true reply is too large ever to be checked. */
-    private void enqueue(NodeId sender, Check check) {
+    private boolean enqueue(NodeId sender, Check check) {
         Inbox inbox = turns.getOrDefault(sender, new Inbox());
         if (!running || check.bytes() <= Math.min(MAX_BYTES_PER_PEER - inbox.bytes, MAX_BYTES - waitingBytes)) {
             waitingBytes += check.bytes();
@@ -132,9 +132,10 @@ public final class ResponseVerifier {
             inbox.bytes += check.bytes();
             turns.putIfAbsent(sender, inbox);
             startNext();
-        } else {
-            host.monitor().count("client.replies_dropped", 1);
+            return true;
         }
+        host.monitor().count("client.replies_dropped", 1);
+        return false;
     }
 
     private void startNext() {

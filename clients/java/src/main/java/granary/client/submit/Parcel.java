@@ -52,6 +52,9 @@ public final class Parcel {
 
     long launchedMillis;
 
+    /** No open transaction's window closes before this ledger time. */
+    long firstClosesMillis = Long.MAX_VALUE;
+
     /** The estimate of the ledger's time when the parcel was last overdue. */
     long lateLedgerMillis;
 

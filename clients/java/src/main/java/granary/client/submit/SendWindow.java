@@ -26,6 +26,7 @@ public final class SendWindow {
 
     private final Clock clock;
     private final long reserved;
+    private final long reservedInPeriod;
     private final long narrowest;
     private final long periodMillis;
     private long narrowedMillis = LedgerClock.NEVER;
@@ -38,6 +39,7 @@ public final class SendWindow {
         this.clock = clock;
         reserved = BlockBudget.depthOf(epoch.capacity().reservations().get(member));
         periodMillis = epoch.timing().receiptDeadlineMillis();
+        reservedInPeriod = epoch.capacity().reservations().get(member) * periodMillis / 1000;
         // The bound in the own lane exceeds the deadline by this, so a member gets its reservation at any wait within
         // that.
         long beyondDeadlineMillis =
@@ -47,6 +49,11 @@ public final class SendWindow {
 
     long reserved() {
         return reserved;
+    }
+
+    boolean getsItsReservation() {
+        turnPeriod();
+        return answeredBefore >= reservedInPeriod;
     }
 
     void narrow() {

@@ -1,6 +1,7 @@
 package granary.client.submit;
 
 import granary.client.answer.Answer;
+import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OpenOutcomeQueries;
 import granary.client.peer.LedgerClock;
 import granary.client.submit.PendingTransaction.Caller;
@@ -50,10 +51,12 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         }
     }
 
+    private final Timing timing;
     private final Clock clock;
     private final long receiptDeadlineMillis;
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
+    private final LapsedTransactions lapsed;
     private final SendWindow window;
     private final ShortcutChoice shortcut;
     private final LedgerClock ledger;
@@ -64,6 +67,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private long nextToLaunch;
     private long queuedWeight;
     private long callersDueMillis = Long.MAX_VALUE;
+    private long firstClosesMillis = Long.MAX_VALUE;
     private long sentMillis = LedgerClock.NEVER;
     private boolean lingering;
     private boolean reviewing;
@@ -74,7 +78,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
             LedgerClock ledger,
             SendWindow window,
             RetryingSender sender,
-            ReceiptWatcher receiptWatcher) {
+            ReceiptWatcher receiptWatcher,
+            LapsedTransactions lapsed) {
+        this.timing = timing;
+        this.lapsed = lapsed;
         this.clock = clock;
         this.ledger = ledger;
         shortcut = new ShortcutChoice(timing, ledger);
@@ -85,6 +92,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     public void submit(Caller caller) {
+        if (hasLapsed(caller.transaction().key())) {
+            lapsed.add(caller.transaction().key(), caller.deadlineMillis(), caller.answer());
+            return;
+        }
         PendingTransaction pending = find(caller.transaction().key());
         if (pending == null) {
             pending = pack(caller.transaction());
@@ -177,6 +188,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         var pending = new PendingTransaction(transaction, parcel);
         parcel.add(pending);
         queuedWeight += pending.weight;
+        noteClosing(pending);
         byId.merge(
                 new UseOfId(pending.key()),
                 List.of(pending),
@@ -232,6 +244,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     private void review() {
         keepCallersDeadlines();
+        handOverLapsed();
         boolean congested = isCongested();
         sender.setCongested(congested);
         long nowMillis = clock.steadyMillis();
@@ -245,10 +258,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 if (shortcut.isOvertaken(parcel, nowMillis)) {
                     sender.handToDisperser(parcel);
                 }
-                if (congested) {
-                    window.narrow();
-                    shortcut.onCongestion();
-                }
+                backOff(congested);
                 parcel.late = true;
                 parcel.lateLedgerMillis = ledger.estimateMillis();
                 sender.onOverdue(parcel);
@@ -262,9 +272,49 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         keepReviewing();
     }
 
+    /** Only execution's lag can hold a member below its reservation. Liars can make receipts late, and so cause a backlog. */
+    private void backOff(boolean congested) {
+        boolean executionLags = !ledger.isSlow() && ledger.lagMillis() > 3 * receiptDeadlineMillis / 4;
+        if (executionLags || (congested && window.getsItsReservation())) {
+            window.narrow();
+            shortcut.onCongestion();
+        }
+    }
+
     /** On a slow network everything is late, however little is under way. */
     private boolean isCongested() {
         return !ledger.isSlow() && (ledger.lagMillis() > receiptDeadlineMillis || queuedWeight > window.reserved());
+    }
+
+    private void handOverLapsed() {
+        if (ledger.sealedMillis() > firstClosesMillis) {
+            firstClosesMillis = Long.MAX_VALUE;
+            for (Parcel parcel : List.copyOf(parcels.values())) {
+                if (ledger.sealedMillis() > parcel.firstClosesMillis) {
+                    parcel.firstClosesMillis = Long.MAX_VALUE;
+                    parcel.waiting().forEach(this::handOverIfLapsed);
+                }
+                firstClosesMillis = Math.min(firstClosesMillis, parcel.firstClosesMillis);
+            }
+        }
+    }
+
+    private void handOverIfLapsed(PendingTransaction pending) {
+        if (hasLapsed(pending.key())) {
+            releaseAll(pending, false).forEach(this::submit);
+        } else {
+            noteClosing(pending);
+        }
+    }
+
+    private boolean hasLapsed(TransactionKey key) {
+        return ledger.sealedMillis() > key.id().closesMillis(timing);
+    }
+
+    private void noteClosing(PendingTransaction pending) {
+        long closesMillis = pending.key().id().closesMillis(timing);
+        pending.parcel.firstClosesMillis = Math.min(pending.parcel.firstClosesMillis, closesMillis);
+        firstClosesMillis = Math.min(firstClosesMillis, closesMillis);
     }
 
     private void keepCallersDeadlines() {

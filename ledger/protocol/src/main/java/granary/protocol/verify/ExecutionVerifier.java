@@ -49,6 +49,11 @@ public final class ExecutionVerifier {
         return execution.signed(absence);
     }
 
+    /** Returns a verdict on each, for about the cost of a few if all are valid. */
+    public List<Verdict<Signed<Absence>>> absences(List<Signed<Absence>> absences) {
+        return execution.each(absences, new KnownForgers());
+    }
+
     /** Makes the proof that a transaction expired, once enough executors have signed its absence. */
     public Optional<CommitteeSignatures> expiry(Absence absence, Collection<Verified<Signed<Absence>>> candidates) {
         return execution.gather(absence, candidates);

@@ -43,6 +43,49 @@ class RetriedExpiredIdsTest {
                 .allMatch(call -> call.tookMillis < stage.genesis.timing().receiptDeadlineMillis());
     }
 
+    @Test
+    void thousandsOfExpiredIdsAreNotSentHoldUpNoTransferAndAreAskedOfLittleMoreThanAQuorum() {
+        stage.answerTo(stage.transfer(1));
+        List<Call> expired = submitExpired(5000);
+        Call live = stage.submit(stage.transfer(1), Stage.TIMEOUT_MILLIS);
+        stage.awaitAnswers();
+
+        assertThat(expired).allMatch(call -> call.answer instanceof Answer.Expired);
+        assertThat(live.answer).isInstanceOf(Answer.Settled.class);
+        assertThat(live.tookMillis).isLessThan(300);
+        assertThat(stage.offeredInAll()).isEqualTo(2);
+        assertThat(stage.watchedInAll()).isLessThan(6 * 5000);
+    }
+
+    @Test
+    void fourSilentExecutorsCostABacklogOfExpiredIdsADeadlineEach() {
+        stage.answerTo(stage.transfer(1));
+        order.subList(0, 4).forEach(executor -> stage.executorLags(executor, 3_600_000));
+        List<Call> expired = submitExpired(2000);
+        stage.world.allowWaitsOf(6 * stage.genesis.timing().receiptDeadlineMillis());
+        stage.awaitAnswers();
+
+        assertThat(expired).allMatch(call -> call.answer instanceof Answer.Expired);
+    }
+
+    @Test
+    void aCallerOfAnExpiredIdIsAnsweredByItsDeadlineThoughNoExecutorIs() {
+        stage.answerTo(stage.transfer(1));
+        order.forEach(executor -> stage.executorLags(executor, 3_600_000));
+        Call call = stage.submit(expired(), 300);
+        stage.awaitAnswers();
+
+        assertThat(call.answer).isInstanceOf(Answer.Unknown.class);
+        assertThat(call.tookMillis).isBetween(300L, 350L);
+    }
+
+    private List<Call> submitExpired(int count) {
+        return Stream.generate(this::expired)
+                .limit(count)
+                .map(transaction -> stage.submit(transaction, Stage.TIMEOUT_MILLIS))
+                .toList();
+    }
+
     /** A parcel lingers only if another has just left. */
     private void fillAParcelUntilALateAbsence() {
         stage.submit(stage.transfer(1), Stage.TIMEOUT_MILLIS);
