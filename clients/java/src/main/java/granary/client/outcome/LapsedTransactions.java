@@ -93,16 +93,23 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
         return byId.isEmpty();
     }
 
-    public void add(TransactionKey key, long callerDeadlineMillis, Consumer<Answer> answer) {
+    /** Adds a caller. A new query goes on from the proofs that the earlier one has. */
+    public void add(OutcomeQuery earlier, long callerDeadlineMillis, Consumer<Answer> answer) {
+        TransactionKey key = earlier.key();
         Lapsed lapsed = find(key);
         if (lapsed == null) {
             lapsed = new Lapsed(key);
+            lapsed.inherit(earlier);
             byId.computeIfAbsent(key.id(), _ -> new ArrayList<>(1)).add(lapsed);
             queued.add(lapsed);
         }
         lapsed.callers.add(new Caller(callerDeadlineMillis, answer));
         callersDueMillis = Math.min(callersDueMillis, callerDeadlineMillis);
         tickAfter(0);
+    }
+
+    public void add(TransactionKey key, long callerDeadlineMillis, Consumer<Answer> answer) {
+        add(new Lapsed(key), callerDeadlineMillis, answer);
     }
 
     /** Whatever was under way on a link is lost with it. */

@@ -26,6 +26,13 @@ public abstract class OutcomeQuery {
     /** Whether anybody still waits for the answer. */
     public abstract boolean isOpen();
 
+    /** Takes over what another query for the same body has collected. */
+    void inherit(OutcomeQuery earlier) {
+        rival = earlier.rival;
+        absences = earlier.absences;
+        displacements = earlier.displacements;
+    }
+
     ExecutorSignatures<Absence> absences() {
         if (absences == null) {
             absences = new ExecutorSignatures<>();

@@ -301,7 +301,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     private void handOverIfLapsed(PendingTransaction pending) {
         if (hasLapsed(pending.key())) {
-            releaseAll(pending, false).forEach(this::submit);
+            releaseAll(pending, false).forEach(caller -> lapsed.add(pending, caller.deadlineMillis(), caller.answer()));
         } else {
             noteClosing(pending);
         }
