@@ -92,9 +92,11 @@ final class BenchRun {
     }
 
     RunRecord perform() throws TimeoutException, IOException {
-        RunRecord.Start start = prepare();
+        SignedRoots fromGenesis = rootsFrom(1);
+        RunRecord.Start start = prepare(fromGenesis);
         meter.begin();
-        RunRecord record = perform(start, RunClock.startingNow());
+        RunRecord record = perform(
+                start, benchNetwork.isFresh() ? fromGenesis : rootsFrom(start.height()), RunClock.startingNow());
         receiptChecker.seeSignedRoots(
                 record.end().roots(),
                 ExecutedFault.falseSignersAmong(record.end().faults()));
@@ -104,13 +106,17 @@ final class BenchRun {
     /** Plays one share of the members, in step with the machines that play the others. */
     ShareRecord perform(StartBarrier rendezvous) throws TimeoutException, IOException {
         RunClock clock = RunClock.startingAt(rendezvous.zero());
-        RunRecord record = perform(prepare(clock), clock);
+        RunRecord.Start start = prepare(clock);
+        RunRecord record = perform(start, rootsFrom(benchNetwork.isFresh() ? 1 : start.height()), clock);
         return ShareRecord.of(options, rendezvous, record, receiptChecker, meter.offsets());
     }
 
-    private RunRecord perform(RunRecord.Start start, RunClock clock) throws IOException {
+    private SignedRoots rootsFrom(long height) {
         var queries = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
-        var roots = new SignedRoots(queries, benchNetwork.isFresh() ? 1 : start.height());
+        return new SignedRoots(queries, height);
+    }
+
+    private RunRecord perform(RunRecord.Start start, SignedRoots roots, RunClock clock) throws IOException {
         Optional<SideLoad> side = options.tradesPerSecond() == 0
                 ? Optional.empty()
                 : Optional.of(new SideLoad(
@@ -162,7 +168,7 @@ final class BenchRun {
         StartBarrier.require("reading the starting balances", clock, warmUpMicros - StartBarrier.MAX_SKEW_MICROS);
         progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
         clock.sleepUntil(warmUpMicros);
-        warmUp(warmUp);
+        warmUp(warmUp, meter::rehearse);
         StartBarrier.require("undoing the warm-up", clock, StartBarrier.QUIET_FROM_MICROS);
         // A node that is down keeps this waiting for seconds.
         var metering = CompletableFuture.runAsync(meter::begin, Thread::startVirtualThread);
@@ -175,22 +181,31 @@ final class BenchRun {
         return new RunRecord.Start(members.highestFloor(), Optional.of(balances));
     }
 
-    private void warmUp(Load thereAndBack) throws TimeoutException {
+    private void warmUp(Load thereAndBack, Runnable everySecond) throws TimeoutException {
         new WarmUp(members, receiptChecker, options.patience(), progress)
-                .run(thereAndBack, benchNetwork.plan().accounts(), readsPerSecond());
+                .run(thereAndBack, benchNetwork.plan().accounts(), readsPerSecond(), everySecond);
     }
 
     private double readsPerSecond() {
         return options.readsPerSecond() / members.share().count();
     }
 
-    private RunRecord.Start prepare() throws TimeoutException, IOException {
+    private RunRecord.Start prepare(SignedRoots fromGenesis) throws TimeoutException, IOException {
         int accounts = benchNetwork.plan().accounts();
         provision();
         Optional<LienTrades.Running> earlyTrades = lienTrades.map(LienTrades::warmUp);
         if (runPlan.warmUpSeconds() > 0 && accounts > 1) {
-            warmUp(runPlan.warmUp(
-                    accounts, MemberShare.ALL, benchNetwork.isFresh() ? Set.of() : unusualAccounts(startingState())));
+            warmUp(
+                    runPlan.warmUp(
+                            accounts,
+                            MemberShare.ALL,
+                            benchNetwork.isFresh() ? Set.of() : unusualAccounts(startingState())),
+                    () -> {
+                        meter.rehearse();
+                        if (benchNetwork.isFresh()) {
+                            askForNewRoots(fromGenesis);
+                        }
+                    });
         }
         if (earlyTrades.isPresent()) {
             TransferLog early = earlyTrades.get().finish();

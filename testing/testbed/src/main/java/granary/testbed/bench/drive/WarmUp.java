@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 public final class WarmUp {
     private static final int MIN_WINDOW = 16;
     private static final long POLL_MICROS = 20_000;
+    private static final long SECOND_MICROS = 1_000_000;
     private static final long PROGRESS_MICROS = 5_000_000;
 
     private final MemberClients members;
@@ -30,8 +31,14 @@ public final class WarmUp {
         this.progress = progress;
     }
 
-    /** Times out if some transfer got no outcome, so that the balances are not known. */
-    public void run(Load thereAndBack, int accounts, double readsPerSecond) throws TimeoutException {
+    /**
+     * Times out if some transfer got no outcome, so that the balances are not known.
+     *
+     * @param everySecond asks the nodes what they will be asked while they are measured. A kind of message that first came at
+     *     time 0 would make every JVM compile its hottest code again just then
+     */
+    public void run(Load thereAndBack, int accounts, double readsPerSecond, Runnable everySecond)
+            throws TimeoutException {
         // About a second of load may be under way, so cold nodes that fall behind are not buried, and finish soon.
         long seconds = thereAndBack.lastMicros() / 1_000_000 + 1;
         int window = (int) Math.max(
@@ -43,10 +50,13 @@ public final class WarmUp {
         var readers = new ReadLoad(driver, members, receiptChecker, clock, accounts);
         driver.start();
         readers.start(readsPerSecond);
-        for (long at = PROGRESS_MICROS; at < thereAndBack.lastMicros(); at += PROGRESS_MICROS) {
+        for (long at = SECOND_MICROS; at < thereAndBack.lastMicros(); at += SECOND_MICROS) {
             clock.sleepUntil(at);
-            progress.accept("warming up, %d s: %,d due, %,d answered"
-                    .formatted(at / 1_000_000, driver.due(), driver.answered()));
+            everySecond.run();
+            if (at % PROGRESS_MICROS == 0) {
+                progress.accept("warming up, %d s: %,d due, %,d answered"
+                        .formatted(at / 1_000_000, driver.due(), driver.answered()));
+            }
         }
         clock.sleepUntil(thereAndBack.lastMicros() + POLL_MICROS);
         readers.stop();

@@ -72,6 +72,11 @@ public final class UsageMeter {
         timeline.add(moment(0));
     }
 
+    /** Asks the nodes what a sample asks, and waits for nothing. */
+    public void rehearse() {
+        var _ = askAll(Optional.empty());
+    }
+
     /** For one thread at a time, about once a second. */
     public void sample(RunClock clock) {
         readAllCpu();
