@@ -121,7 +121,8 @@ final class DearBatches {
             if (seenOfLane.merge(lane, 1, Integer::sum) <= PRICED_PER_LANE) {
                 Review review = reviews.computeIfAbsent(entry, _ -> new Review(entry, nowMillis));
                 int parts = entry.parts.size() + entry.loneParts.size();
-                if (review.pricedParts != parts) {
+                // Further acknowledgements can only lower a price.
+                if (review.pricedParts == 0 || (review.isDear && review.pricedParts != parts)) {
                     review.pricedParts = parts;
                     review.isDear = unshared.bytesFor(entry.signed) > dearBytes;
                 }
