@@ -24,6 +24,12 @@ public final class SendWindow {
     /** How long a window that was narrowed takes to regain the depth of its reservation. */
     private static final long WIDENING_MILLIS = 8000;
 
+    /**
+     * A narrow window goes by the average of about this many receipt deadlines. Under overload results come a few batches at a
+     * time, and a window that followed each burst would stay twice as wide.
+     */
+    private static final int PERIODS_AVERAGED = 3;
+
     private final Clock clock;
     private final long reserved;
     private final long reservedInPeriod;
@@ -34,6 +40,7 @@ public final class SendWindow {
     private long period;
     private long answeredInPeriod;
     private long answeredBefore;
+    private long answeredOnAverage;
 
     public SendWindow(Epoch epoch, int member, Clock clock) {
         this.clock = clock;
@@ -53,7 +60,7 @@ public final class SendWindow {
 
     boolean getsItsReservation() {
         turnPeriod();
-        return answeredBefore >= reservedInPeriod;
+        return answeredOnAverage >= reservedInPeriod;
     }
 
     void narrow() {
@@ -63,8 +70,9 @@ public final class SendWindow {
     boolean isFull() {
         turnPeriod();
         long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
-        long depth = narrowest + (reserved - narrowest) * widenedMillis / WIDENING_MILLIS;
-        return weight >= Math.min(MAX_WEIGHT, depth + Math.max(answeredBefore, answeredInPeriod));
+        long narrow = narrowest + answeredOnAverage;
+        long wide = reserved + Math.max(answeredBefore, answeredInPeriod);
+        return weight >= Math.min(MAX_WEIGHT, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
     }
 
     void add(int added) {
@@ -81,6 +89,9 @@ public final class SendWindow {
         long current = Math.floorDiv(clock.steadyMillis(), periodMillis);
         if (current != period) {
             answeredBefore = current == period + 1 ? answeredInPeriod : 0;
+            long periods = Math.max(1, current - period);
+            answeredOnAverage =
+                    (PERIODS_AVERAGED * answeredOnAverage + answeredInPeriod) / (PERIODS_AVERAGED + periods);
             answeredInPeriod = 0;
             period = current;
         }
