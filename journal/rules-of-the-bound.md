@@ -6,12 +6,13 @@ Each special case below answers one attack on [the bound on the wait](../docs/bo
 
 | Who | Rule | Parameters | Code |
 |---|---|---|---|
-| Client | A parcel goes to one disperser and is watched at one executor. If it misses the receipt deadline, the client disperses it in the member's own lane and asks five executors. It stays off the shortcut until nothing has been late for a while. If receipts go on being late in the own lane, it gives the disperser a trial at intervals. | D; 30 s; 10 s | `TransactionOutbox`, `ShortcutChoice`, `RetryingSender`, `ReceiptWatcher` |
+| Client | A parcel goes to one disperser and is watched at one executor. If it misses the receipt deadline, the client disperses it in the member's own lane and asks five executors. It stays off the shortcut until nothing has been late for a moment, or for long if the disperser is to blame. If receipts go on being late in the own lane, it gives the disperser a trial at intervals, after a probe of one parcel if the lane still saves. | D; 2D to 8D; 30 s; 10 s | `TransactionOutbox`, `ShortcutChoice`, `RetryingSender`, `ReceiptWatcher` |
 | | It makes no further copy until the chain has passed the last one's expiry. It keeps under way only what its reservation holds and as much as was lately answered. | | `RetryingSender`, `SendWindow` |
+| | While seals lag, or it has a backlog although it gets its reservation, it narrows that window. While they lag by a whole deadline, or a reservation's depth waits in the client, it gives its executor D and not δ before it asks a quorum. | 3D/4; T + 6δ of the reservation; 8 s to widen | `TransactionOutbox`, `SendWindow`, `ReceiptWatcher` |
 | Disperser | It cuts a batch every tick, or every second tick in a member's own lane, and whenever one is full. A client cuts less often while its receipts are slow. | T; 4 batches, or 2 for each of three processes | `Disperser`, `LanePace` |
 | Holder | It takes a piece only over its lane's own link. Once a tick it syncs, and signs one acknowledgement for all lanes, which it sends to every orderer. | T; 27 batches | `PieceReceiver`, `Acknowledger` |
 | | Each lane has its own quotas, and shares none. A void batch suspends its lane, once the holder has checked it. | 64 unordered; 12 thin a second; 10 minutes | `LaneQuotas` |
-| | It forwards a lane's pieces to the executors only while the lane has no more unordered than its reservations or its present rate explain. While blocks are over 8 s old, it forwards up to a block's weight. | D; 6 full batches; 16 | `LaneQuotas` |
+| | It forwards a lane's pieces to the executors only while the lane has no more unordered than its reservations explain, plus what it or the average member has lately had ordered. While blocks are over 8 s old, it forwards up to a block's weight. | D; 6 full batches; 2 s; 16 | `LaneQuotas` |
 | Chain | A block may not overdraw a member's reservation and the spare together. | capacity; reservations; 2 s deep | `BlockBudget` |
 | Leader | Batches within a member's share of the certificate come first, in the order in which they were paid for. | 3.7 kB a second; 1.5 s deep | `RoomReservations`, `BatchSelection` |
 | | Other reserved batches follow, and the lane that has had least goes next. When execution is behind, the spare goes first. | one block's weight | `BatchSelection`, `BackPressure` |

@@ -218,6 +218,22 @@ class FailOverTest {
         assertThat(stage.scripted(OWN_EXECUTOR).received(Watch.class)).isNotEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {600, 900, 1200, 1400, 1600, 2000, 5000})
+    void returnsToItsDisperserWithinTwoSecondsOfAStallOfTheLedger(int stallMillis) {
+        stage.load(1000);
+        stage.ordering = false;
+        stage.load(stallMillis);
+        stage.ordering = true;
+        stage.load(2000);
+        assertThat(stage.inOwnLane()).isPositive();
+
+        stage.storage.ownLane.clear();
+
+        assertSettledWithin(400, stage.load(1000));
+        assertThat(stage.inOwnLane()).isZero();
+    }
+
     @Test
     void leavesADisperserAndAnExecutorThatSlowDownGradually() {
         var calls = new ArrayList<Call>();

@@ -91,6 +91,27 @@ class WayBackTest {
         assertThat(stage.offeredInAll()).isLessThan(calls.size() * 5 / 4);
     }
 
+    /** The own lane sends three times the bytes, so on a thin link it can be late for as long as it is used. */
+    @Test
+    void aLaneThatSavesButIsAlwaysLateIsLeftOnceTheDisperserPassesAProbe() {
+        stage.storage.dispersalMillis = 1000;
+        stage.load(2000);
+        stage.storage.dawdle(stage.disperser(), -960);
+        stage.load(WAY_BACK_MILLIS - 2000);
+
+        assertSettledWithin(400, stage.load(2000));
+    }
+
+    @Test
+    void aLedgerThatIsLateEverywhereIsSentLittleMoreThanOneDeadlinesTransfersTwice() {
+        stage.storage.dispersalMillis = 1000;
+
+        List<Call> calls = stage.load(35_000);
+
+        assertSettledWithin(2000, calls);
+        assertThat(stage.offeredInAll() - calls.size()).isLessThan(200);
+    }
+
     private void loseTheLaneAndTheDisperser() {
         stage.world.links().drop(envelope -> envelope.carries(Store.class));
         stage.storage.censor(stage.disperser(), _ -> true);
