@@ -16,6 +16,7 @@ Each special case below answers one attack on [the bound on the wait](../docs/bo
 | Chain | A block may not overdraw a member's reservation and the spare together. | capacity; reservations; 2 s deep | `BlockBudget` |
 | Leader | Batches within a member's share of the certificate come first, in the order in which they were paid for. | 3.7 kB a second; 1.5 s deep | `RoomReservations`, `BatchSelection` |
 | | Other reserved batches follow, and the lane that has had least goes next. When execution is behind, the spare goes first. | one block's weight | `BatchSelection`, `BackPressure` |
+| | Beyond the shared window it gives each of a crowd of lanes one full batch of its own window. The queue is then already longer than the bound allows for. | 32 lanes | `UnexecutedWeight` |
 | | Lanes that flood fill no more than a third of the certificate, apart from one turn. | over 8 batches without a place | `BatchSelection` |
 | | Once a large block has been late, blocks fill at most two thirds of the certificate for a lap. After two large ones that are not final, the next fills at most a third. | large is over a third | `CertificateLimit` |
 | | A lane is billed for room in the certificate by the acknowledgements that the orderer has itself received, and never by what a leader made of them. | | `LaneUsage`, `CertificatePrices` |

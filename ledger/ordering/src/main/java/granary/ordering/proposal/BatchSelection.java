@@ -163,7 +163,7 @@ final class BatchSelection {
     }
 
     private boolean fitsReservation(BatchHeader batch) {
-        return budget.reserves(batch) && queue.admits(batch);
+        return budget.reserves(batch) && queue.admitsFairly(batch);
     }
 
     private boolean fitsSpare(BatchHeader batch) {

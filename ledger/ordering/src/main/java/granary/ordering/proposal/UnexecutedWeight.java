@@ -24,9 +24,13 @@ final class UnexecutedWeight {
      */
     static final int SHARED_WINDOW = 2 * SPARE_WINDOW;
 
+    /** So many lanes in the queue are a crowd, since one full batch of each would fill the shared window. */
+    private static final int CROWD = SHARED_WINDOW / BatchHeader.MAX_WEIGHT;
+
     private final Capacity capacity;
     private final Map<Principal, Long> laneWeights = new HashMap<>();
     private long weight;
+    private int busyLanes;
 
     UnexecutedWeight(Capacity capacity) {
         this.capacity = capacity;
@@ -41,7 +45,9 @@ final class UnexecutedWeight {
     }
 
     void add(Principal lane, long added) {
-        laneWeights.merge(lane, added, Long::sum);
+        if (added > 0 && laneWeights.merge(lane, added, Long::sum) == added) {
+            busyLanes++;
+        }
         weight += added;
     }
 
@@ -63,6 +69,17 @@ final class UnexecutedWeight {
                 || (batch.disperser() instanceof MemberId member
                         && laneWeights.getOrDefault(member, 0L) + batch.weight()
                                 <= ownWindow(capacity.reservations().get(member.index())));
+    }
+
+    /**
+     * Whether a leader adds the batch. Beyond the shared window, it gives each of a crowd of lanes only a full batch's weight.
+     * More would run no sooner, and all the own windows together would keep a light member waiting for seconds.
+     */
+    boolean admitsFairly(BatchHeader batch) {
+        return admits(batch)
+                && (weight + batch.weight() <= SHARED_WINDOW
+                        || busyLanes < CROWD
+                        || laneWeights.getOrDefault(batch.disperser(), 0L) + batch.weight() <= BatchHeader.MAX_WEIGHT);
     }
 
     /** A member's own window is as deep as its reservation, which is what its client keeps under way. */

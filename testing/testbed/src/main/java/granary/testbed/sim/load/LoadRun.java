@@ -90,6 +90,11 @@ public final class LoadRun {
         members.get(member).setRate(perSecond);
     }
 
+    /** Leaves a member's waits out of the report, as a liar's are. */
+    public void leaveOut(int member) {
+        leftOut.add(member);
+    }
+
     /** Takes the step this long after time 0. */
     public void at(long millis, Runnable step) {
         world.after(ZERO_AT_MILLIS + millis - world.elapsedMillis(), step);
