@@ -7,12 +7,14 @@ import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 
 /** Encodes and parses a batch before erasure coding: a sequence of transactions, each after its two-byte length. */
 public final class BatchBytes {
     private static final int LENGTH_BYTES = 2;
+
+    /** This many bodies fill the lanes of the widest vectors twice. */
+    private static final int PARSED_AT_ONCE = 32;
 
     private BatchBytes() {}
 
@@ -41,24 +43,19 @@ public final class BatchBytes {
 
     public static List<Transaction> split(byte[] batch) {
         var transactions = new ArrayList<Transaction>();
-        parseEach(batch).forEachRemaining(transactions::add);
+        for (var in = new LayoutReader(batch); in.remaining() > 0; ) {
+            transactions.addAll(parseNext(batch, in));
+        }
         return transactions;
     }
 
-    /** Parses lazily, so a malformed transaction throws only when the iterator reaches it. */
-    public static Iterator<Transaction> parseEach(byte[] batch) {
-        var in = new LayoutReader(batch);
-        return new Iterator<>() {
-            @Override
-            public boolean hasNext() {
-                return in.remaining() > 0;
-            }
-
-            @Override
-            public Transaction next() {
-                int length = in.u16();
-                return Transaction.parse(batch, in.skip(length), length);
-            }
-        };
+    /** Parses the next few transactions of the batch that the reader is in. */
+    public static List<Transaction> parseNext(byte[] batch, LayoutReader in) {
+        var parsed = new ArrayList<Transaction.Unhashed>(PARSED_AT_ONCE);
+        while (parsed.size() < PARSED_AT_ONCE && in.remaining() > 0) {
+            int length = in.u16();
+            parsed.add(new Transaction.Unhashed(batch, in.skip(length), length));
+        }
+        return Transaction.hashEach(parsed);
     }
 }

@@ -5,6 +5,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A Merkle proof: the siblings on the way from a leaf to the root of a {@link MerkleTree}, lowest first. */
@@ -34,6 +35,12 @@ public record MerklePath(List<Hash> siblings) implements Encodable {
 
     /** Computes the same root, for a caller that checks many paths with one {@link MerkleJoinCache}. */
     public @Nullable Hash rootFrom(Hash leaf, long index, long leaves, BinaryOperator<Hash> join) {
+        return rootFrom(leaf, index, leaves, siblings.size(), siblings::get, join);
+    }
+
+    /** Computes the same root from a path of that length which has not been decoded. */
+    public static @Nullable Hash rootFrom(
+            Hash leaf, long index, long leaves, int length, IntFunction<Hash> siblings, BinaryOperator<Hash> join) {
         if (index < 0 || index >= leaves) {
             return null;
         }
@@ -41,14 +48,14 @@ public record MerklePath(List<Hash> siblings) implements Encodable {
         int used = 0;
         for (long at = index, last = leaves - 1; last > 0; at /= 2, last /= 2) {
             if ((at ^ 1) <= last) {
-                if (used == siblings.size()) {
+                if (used == length) {
                     return null;
                 }
-                Hash sibling = siblings.get(used++);
+                Hash sibling = siblings.apply(used++);
                 node = at % 2 == 0 ? join.apply(node, sibling) : join.apply(sibling, node);
             }
         }
-        return used == siblings.size() ? node : null;
+        return used == length ? node : null;
     }
 
     @Override

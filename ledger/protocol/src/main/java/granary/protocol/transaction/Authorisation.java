@@ -28,6 +28,10 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
             new Authorisation(Signature.of(new byte[Signature.BYTES]), 0, 2, MerklePath.EMPTY);
 
     public Authorisation {
+        requirePlace(index, bodies);
+    }
+
+    static void requirePlace(int index, int bodies) {
         MalformedException.require(
                 index >= 0 && index < bodies && bodies <= MAX_BODIES, "one signature covers 1 to 128 transactions");
     }
@@ -65,21 +69,12 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
 
     /** Returns what must have been signed for this to authorise the body, or null if the path has the wrong length. */
     public @Nullable Signable statementFor(Hash bodyHash, MerkleJoinCache joins) {
-        return statement(Signable.Kind.TRANSACTIONS, bodyHash, joins);
-    }
-
-    /** Returns what the member must have signed for this to authorise the body's claim, or null likewise. */
-    public @Nullable Signable claimStatementFor(Hash bodyHash, MerkleJoinCache joins) {
-        return statement(Signable.Kind.CLAIMS, bodyHash, joins);
+        Hash root = path.rootFrom(bodyHash, index, bodies, joins);
+        return root == null ? null : new Signable.About(Signable.Kind.TRANSACTIONS, root);
     }
 
     @Override
     public void write(LayoutWriter out) {
         out.put(signature).u8(index).u8(bodies).put(path);
-    }
-
-    private @Nullable Signable statement(Signable.Kind kind, Hash bodyHash, MerkleJoinCache joins) {
-        Hash root = path.rootFrom(bodyHash, index, bodies, joins);
-        return root == null ? null : new Signable.About(kind, root);
     }
 }

@@ -27,24 +27,42 @@ public final class Transaction {
     private final int length;
     private final TransactionBody body;
     private final TransactionKey key;
-    private final List<Authorisation> authorisations;
-    private final @Nullable Authorisation claimAuthorisation;
+    private final List<EncodedAuthorisation> authorisations;
 
-    private Transaction(
-            byte[] array,
-            int offset,
-            int length,
-            TransactionBody body,
-            Hash bodyHash,
-            List<Authorisation> authorisations,
-            @Nullable Authorisation claimAuthorisation) {
-        this.array = array;
-        this.offset = offset;
-        this.length = length;
-        this.body = body;
-        this.key = new TransactionKey(body.origin(), body.id(), bodyHash);
-        this.authorisations = authorisations;
-        this.claimAuthorisation = claimAuthorisation;
+    /** A transaction that is well formed, and whose body has yet to be hashed. */
+    public static final class Unhashed {
+        private final byte[] array;
+        private final int offset;
+        private final int length;
+        private final TransactionBody body;
+        private final int bodyLength;
+        private final List<EncodedAuthorisation> authorisations;
+
+        /** Whether a transaction is malformed is decided here, by its bytes alone. It keeps a reference to the whole array. */
+        public Unhashed(byte[] array, int offset, int length) {
+            MalformedException.require(length <= MAX_BYTES, "a transaction has at most 8192 bytes");
+            this.array = array;
+            this.offset = offset;
+            this.length = length;
+            var in = new LayoutReader(array, offset, length);
+            body = TransactionBody.read(in);
+            bodyLength = in.position() - offset;
+            var encoded = new EncodedAuthorisation[body.signers().size() + (body.claim() == null ? 0 : 1)];
+            for (int i = 0; i < encoded.length; i++) {
+                encoded[i] = EncodedAuthorisation.read(array, in);
+            }
+            authorisations = List.of(encoded);
+            MalformedException.require(in.remaining() == 0, "bytes are left over");
+        }
+    }
+
+    private Transaction(Unhashed parsed, Hash bodyHash) {
+        array = parsed.array;
+        offset = parsed.offset;
+        length = parsed.length;
+        body = parsed.body;
+        key = new TransactionKey(body.origin(), body.id(), bodyHash);
+        authorisations = parsed.authorisations;
     }
 
     /**
@@ -86,19 +104,21 @@ public final class Transaction {
         return parse(bytes.array(), 0, bytes.length());
     }
 
-    /**
-     * Whether a transaction is malformed is decided here, by its bytes alone. The transaction keeps a reference to the
-     * whole array.
-     */
     public static Transaction parse(byte[] array, int offset, int length) {
-        MalformedException.require(length <= MAX_BYTES, "a transaction has at most 8192 bytes");
-        var in = new LayoutReader(array, offset, length);
-        TransactionBody body = TransactionBody.read(in);
-        Hash bodyHash = HashDomain.LEAF.hash(array, offset, in.position() - offset);
-        List<Authorisation> authorisations = in.each(body.signers().size(), Authorisation::read);
-        Authorisation ofClaim = body.claim() == null ? null : Authorisation.read(in);
-        MalformedException.require(in.remaining() == 0, "bytes are left over");
-        return new Transaction(array, offset, length, body, bodyHash, authorisations, ofClaim);
+        var parsed = new Unhashed(array, offset, length);
+        return new Transaction(parsed, HashDomain.LEAF.hash(array, offset, parsed.bodyLength));
+    }
+
+    /** Gives what {@link #parse} would for each, and hashes many bodies at a time. */
+    public static List<Transaction> hashEach(List<Unhashed> parsed) {
+        var hashes = new byte[parsed.size() * Hash.BYTES];
+        HashDomain.Row row = HashDomain.LEAF.row(parsed.size(), hashes, 0);
+        parsed.forEach(one -> row.add(one.array, one.offset, one.bodyLength));
+        var transactions = new ArrayList<Transaction>(parsed.size());
+        for (Unhashed one : parsed) {
+            transactions.add(new Transaction(one, Hash.at(hashes, transactions.size() * Hash.BYTES)));
+        }
+        return transactions;
     }
 
     public Bytes bytes() {
@@ -116,18 +136,26 @@ public final class Transaction {
 
     /** Returns one authorisation for each of the body's signers. */
     public List<Authorisation> authorisations() {
+        return authorisations.stream()
+                .limit(body.signers().size())
+                .map(EncodedAuthorisation::decode)
+                .toList();
+    }
+
+    /** Returns the signers' authorisations, and then the claim's if the body has one. */
+    public List<EncodedAuthorisation> encodedAuthorisations() {
         return authorisations;
     }
 
     /** Returns the member's authorisation of the claim, or null if the body has no claim. */
     public @Nullable Authorisation claimAuthorisation() {
-        return claimAuthorisation;
+        return body.claim() == null ? null : authorisations.getLast().decode();
     }
 
     /** Completes a transaction that has a claim, with what {@link Authorisation#signClaims} made for its body. */
     public Transaction withClaimAuthorisation(Authorisation ofClaim) {
         MalformedException.require(body.claim() != null, "the transaction has no claim");
-        return of(body, authorisations, List.of(ofClaim));
+        return of(body, authorisations(), List.of(ofClaim));
     }
 
     @Override

@@ -5,6 +5,7 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.crypto.SignatureScheme;
@@ -12,7 +13,6 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Principal;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -137,15 +137,16 @@ public final class BatchVerifier {
             BatchHeader header, Bytes batch, ClaimCollector claims, Consumer<Transaction> keep) {
         int work = 0;
         try {
-            for (Iterator<Transaction> each = BatchBytes.parseEach(batch.array()); each.hasNext(); ) {
-                Transaction transaction = each.next();
-                MalformedException.require(
-                        header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
-                work += BatchBytes.workOf(transaction);
-                keep.accept(transaction);
-                Fault fault = claims.add(transaction);
-                if (fault != null) {
-                    return fault;
+            for (var in = new LayoutReader(batch.array()); in.remaining() > 0; ) {
+                for (Transaction transaction : BatchBytes.parseNext(batch.array(), in)) {
+                    MalformedException.require(
+                            header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
+                    work += BatchBytes.workOf(transaction);
+                    keep.accept(transaction);
+                    Fault fault = claims.add(transaction);
+                    if (fault != null) {
+                        return fault;
+                    }
                 }
             }
         } catch (MalformedException e) {

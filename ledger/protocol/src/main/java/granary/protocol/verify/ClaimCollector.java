@@ -8,12 +8,12 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
-import granary.protocol.keys.Claim;
-import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.EncodedAuthorisation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class ClaimCollector {
     private static final int RECENT_SLOTS = 256;
 
-    /** A signature claim before its message is encoded. */
-    private record Authority(Signable statement, PublicKey key, Signature signature) {}
+    /** What a signature claims, apart from the encoding of its message. */
+    private record Authority(Signable.Kind kind, Hash root, PublicKey key, Signature signature) {}
 
     private final Epoch epoch;
     private final MerkleJoinCache joins = new MerkleJoinCache();
@@ -44,23 +44,21 @@ final class ClaimCollector {
         if (body.networkTag() != TransactionBody.networkTag(epoch)) {
             return Fault.WRONG_NETWORK;
         }
-        Hash bodyHash = transaction.key().bodyHash();
-        for (int i = 0; i < body.signers().size(); i++) {
-            Authorisation authorisation = transaction.authorisations().get(i);
-            Signable statement = authorisation.statementFor(bodyHash, joins);
-            if (statement == null) {
+        List<EncodedAuthorisation> authorisations = transaction.encodedAuthorisations();
+        for (int i = 0; i < authorisations.size(); i++) {
+            Hash root = authorisations.get(i).rootFrom(transaction.key().bodyHash(), joins);
+            if (root == null) {
                 return Fault.BAD_SIGNATURE;
             }
-            addUnlessRecent(statement, body.signers().get(i), authorisation.signature());
-        }
-        Claim onKeys = body.claim();
-        Authorisation ofClaim = transaction.claimAuthorisation();
-        if (onKeys != null && ofClaim != null) {
-            Signable statement = ofClaim.claimStatementFor(bodyHash, joins);
-            if (statement == null) {
-                return Fault.BAD_SIGNATURE;
+            if (i < body.signers().size()) {
+                addUnlessRecent(Signable.Kind.TRANSACTIONS, root, body.signers().get(i), authorisations.get(i));
+            } else {
+                addUnlessRecent(
+                        Signable.Kind.CLAIMS,
+                        root,
+                        Objects.requireNonNull(body.claim()).memberKey(),
+                        authorisations.get(i));
             }
-            addUnlessRecent(statement, onKeys.memberKey(), ofClaim.signature());
         }
         return null;
     }
@@ -69,15 +67,18 @@ final class ClaimCollector {
         return claims;
     }
 
-    private void addUnlessRecent(Signable statement, PublicKey key, Signature signature) {
-        int slot = signature.bytes()[0] & (RECENT_SLOTS - 1);
+    private void addUnlessRecent(Signable.Kind kind, Hash root, PublicKey key, EncodedAuthorisation authorisation) {
+        int slot = authorisation.firstByteOfSignature() % RECENT_SLOTS;
         Authority last = recent[slot];
         if (last == null
-                || !last.signature.equals(signature)
+                || !last.root.equals(root)
+                || last.kind != kind
                 || !last.key.equals(key)
-                || !last.statement.equals(statement)) {
-            claims.add(new SignatureClaim(key, Bytes.wrap(epoch.bytesToSign(statement)), signature));
-            recent[slot] = new Authority(statement, key, signature);
+                || !authorisation.hasSignature(last.signature)) {
+            Signature signature = authorisation.signature();
+            claims.add(
+                    new SignatureClaim(key, Bytes.wrap(epoch.bytesToSign(new Signable.About(kind, root))), signature));
+            recent[slot] = new Authority(kind, root, key, signature);
         }
     }
 }
