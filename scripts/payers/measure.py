@@ -27,7 +27,7 @@ from network import Network
 
 GATEWAYS_MEMBER = 44
 LEAST_BYTES_OF_A_USE = 100
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 WAYS = ["singles", "bulks", "typescript", "statement", "commands"]
 LOADS = {"singles": ["1x1", "256x1", "2048x1"], "bulks": ["8x100", "64x100", "256x100", "1024x100"]}
 
