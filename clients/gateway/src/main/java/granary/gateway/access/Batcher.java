@@ -1,8 +1,8 @@
 package granary.gateway.access;
 
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -13,8 +13,17 @@ import java.util.function.Function;
  */
 public final class Batcher<T, R> {
     private final Function<List<T>, R> work;
-    private Map<CompletableFuture<R>, T> waiting = new LinkedHashMap<>();
+    private Set<Waiter<T, R>> waiting = new LinkedHashSet<>();
     private boolean running;
+
+    private static final class Waiter<T, R> {
+        final T item;
+        final CompletableFuture<R> result = new CompletableFuture<>();
+
+        Waiter(T item) {
+            this.item = item;
+        }
+    }
 
     /** The work may block. Its result, or what it throws, is that of every item in its batch. */
     public Batcher(Function<List<T>, R> work) {
@@ -23,41 +32,41 @@ public final class Batcher<T, R> {
 
     /** A caller that gives up makes the future fail, and its item is then dropped unless its batch has begun. */
     public CompletableFuture<R> submit(T item) {
-        var result = new CompletableFuture<R>();
+        var waiter = new Waiter<T, R>(item);
         synchronized (this) {
-            waiting.put(result, item);
+            waiting.add(waiter);
             if (!running) {
                 running = true;
                 Thread.startVirtualThread(this::drain);
             }
         }
-        var _ = result.whenComplete((_, failure) -> {
+        var _ = waiter.result.whenComplete((_, failure) -> {
             if (failure != null) {
-                drop(result);
+                drop(waiter);
             }
         });
-        return result;
+        return waiter.result;
     }
 
     private void drain() {
         for (var batch = take(); !batch.isEmpty(); batch = take()) {
             try {
-                R result = work.apply(List.copyOf(batch.values()));
-                batch.keySet().forEach(each -> each.complete(result));
+                R result = work.apply(batch.stream().map(each -> each.item).toList());
+                batch.forEach(each -> each.result.complete(result));
             } catch (RuntimeException failure) {
-                batch.keySet().forEach(each -> each.completeExceptionally(failure));
+                batch.forEach(each -> each.result.completeExceptionally(failure));
             }
         }
     }
 
-    private synchronized Map<CompletableFuture<R>, T> take() {
-        Map<CompletableFuture<R>, T> batch = waiting;
-        waiting = new LinkedHashMap<>();
+    private synchronized Set<Waiter<T, R>> take() {
+        Set<Waiter<T, R>> batch = waiting;
+        waiting = new LinkedHashSet<>();
         running = !batch.isEmpty();
         return batch;
     }
 
-    private synchronized void drop(CompletableFuture<R> result) {
-        var _ = waiting.remove(result);
+    private synchronized void drop(Waiter<T, R> waiter) {
+        waiting.remove(waiter);
     }
 }
