@@ -48,3 +48,30 @@ What is left is flat: HTTP is about a third, and signatures an eighth.
 
 The command built the whole text in memory, copied it twice, and made a JSON object for each row of CSV. It now writes as it goes. JAXB took half of a `camt.053`, and
 writing its 183 MB a quarter. It is now written as text, with no indentation. For 100,000 entries the rows of CSV and JSON were the same as before, and so were the first 200,000 elements of XML.
+
+`follow` now reads its accounts' assets 256 at a time and by ranges, where it read 32 singly. Single payments share a claim signature, and a bulk's claims take the largest tree
+that keeps each transfer within one unit of weight. None of these three was timed by itself.
+
+## Measured
+
+The commits ran by turns on a quiet machine of 32 AMD EPYC cores with only AVX2, for 5 s a load after 14 s of warm-up. Every answer was `settled`. A mistake in the script ended
+four of the six runs before it compared the feeds, among them all of 28fd7362. That comparison passed afterwards on the shared machine, with 1,213,788 entries.
+
+| Payments a second | 9fc37213 | 28fd7362 | Target |
+|---|---|---|---:|
+| Bulks of 100, 256 callers | 1,138, 1,148, 1,220 | 27,001, 29,422, 30,479 | 40,000 |
+| 1,024 callers, which ran before those, on colder code | | 22,672, 29,637, 27,649 | no less |
+| 8 callers | 3,043, 3,295, 3,574 | 1,856, 1,929, 1,845 | |
+| Singles, 2,048 callers | 1,316, 1,197, 1,244 | 7,062, 7,082, 7,432 | 10,000 |
+| The gateway's µs for each of those | 3,626, 3,482, 3,566 | 809, 700, 763 | |
+
+**Both targets are missed by over a quarter.** No request got 429, and no thread was seen over 55% busy. Callers that wait for answers get their number divided by the wait, and the ledger's round trip
+is about 180 of a single payment's 280 ms, and twice 300 ms of a bulk's 700. So the rates follow the ledger's wait from here. The gateway's CPU is still far from its floor of a
+signature and a few system calls, perhaps 60 µs for a single payment and 20 in a bulk. Its profile is flat, and a fifth is in the kernel.
+
+These are single runs on the shared machine, at a load of about 50, so they do not show whether the targets are met on a quiet one.
+
+| | Now | Target |
+|---|---|---|
+| TypeScript: signed and submitted; by `transfer`, which verifies the gateway's signatures too | 1,514; 753 a second | 2,000 |
+| A statement of 100,000 entries as CSV; JSON; `camt.053`. They had taken 6.9, 12.4 and 18.0 s at a load of 14 | 3.9; 3.7; 5.4 s | 3 s |
