@@ -44,6 +44,9 @@ public final class CacheStore implements AutoCloseable {
             // Writers then do not wait for each other. No key is ever written by two at once with different values.
             .setUnorderedWrite(true)
             .setWriteBufferSize(32 * MIB)
+            // Most keys that are looked up are absent, and a filter saves the search of each write buffer.
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
             .setMaxWriteBufferNumber(4)
             .setMaxBackgroundJobs(6)
             .setMaxFileOpeningThreads(1)
