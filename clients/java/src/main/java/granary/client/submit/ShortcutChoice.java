@@ -12,8 +12,8 @@ import java.util.List;
  * unless the disperser is to <b>blame</b>: the own lane did what the shortcut had not, while the ledger kept up.
  *
  * <p>The own lane can fail too, and then something is always late. So while parcels are late there, the disperser is given a
- * <b>trial</b> at intervals: it gets the new parcels until one of those is late. If the own lane is only slow, as under
- * overload, the disperser must first pass a <b>probe</b> of one parcel, so a trial that fails wastes little.
+ * <b>trial</b> at intervals: it gets the new parcels until one of those is late. If the own lane is only slow,
+ * the disperser must first pass a <b>probe</b> of one parcel, so a trial that fails wastes little.
  *
  * <p>A parcel that is stuck in the own lane is handed to the disperser too once a later one has overtaken it that way. A
  * ledger that is slow or stalled is not sent its backlog twice.
@@ -42,6 +42,7 @@ final class ShortcutChoice {
     private long lateMillis = LedgerClock.NEVER;
     private long quietMillis;
     private long blamedMillis = LedgerClock.NEVER;
+    private long congestedMillis = LedgerClock.NEVER;
     private long ownLaneLateMillis = LedgerClock.NEVER;
     private long ownLaneSavedMillis = LedgerClock.NEVER;
     private long nextTrialMillis;
@@ -93,13 +94,17 @@ final class ShortcutChoice {
             return false;
         }
         nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
-        probeDue = ownLaneSaves(nowMillis);
-        onTrial |= !probeDue;
-        return !probeDue;
+        probeDue = ownLaneSaves(nowMillis) && nowMillis - congestedMillis >= TRIAL_INTERVAL_MILLIS;
+        onTrial |= !ownLaneSaves(nowMillis);
+        return !ownLaneSaves(nowMillis);
     }
 
-    /** The shortcut draws on the spare, and so is the first to be late when an overload begins. That is nobody's fault. */
-    void onCongestion() {
+    /**
+     * The shortcut draws on the spare, and so is the first to be late when an overload begins. That is nobody's fault, and a
+     * probe would only wait for the spare too.
+     */
+    void onCongestion(long nowMillis) {
+        congestedMillis = nowMillis;
         blamedMillis = LedgerClock.NEVER;
     }
 

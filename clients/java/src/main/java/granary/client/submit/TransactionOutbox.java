@@ -277,7 +277,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         boolean executionLags = !ledger.isSlow() && ledger.lagMillis() > 3 * receiptDeadlineMillis / 4;
         if (executionLags || (congested && window.getsItsReservation())) {
             window.narrow();
-            shortcut.onCongestion();
+            shortcut.onCongestion(clock.steadyMillis());
         }
     }
 
