@@ -45,6 +45,8 @@ public final class Acknowledger {
     private final Deque<Outstanding> outstanding = new ArrayDeque<>();
 
     private boolean ticking;
+    private long settledMillis = Long.MIN_VALUE / 2;
+    private long resentMillis = Long.MIN_VALUE / 2;
 
     public Acknowledger(
             NodeIdentity identity,
@@ -134,15 +136,23 @@ public final class Acknowledger {
         }
     }
 
-    /** At most one is resent in a tick, so that no outage or junk can more than double the orderers' traffic. */
+    /**
+     * At most one is resent in a tick, so that no outage or junk can more than double the orderers' traffic. While other
+     * batches are being ordered, an overdue one most likely waits its turn, and only one is resent in a deadline.
+     */
     private void resendOneIfOverdue() {
+        long nowMillis = host.clock().steadyMillis();
         while (!outstanding.isEmpty() && isSettled(outstanding.getFirst())) {
             outstanding.remove();
+            settledMillis = nowMillis;
         }
         // This node follows the chain at a relaxed pace, and hears of a block about one deadline after the client.
         long overdueMillis = 2 * identity.epoch().timing().receiptDeadlineMillis();
-        if (!outstanding.isEmpty()
-                && host.clock().steadyMillis() - outstanding.getFirst().sentMillis() >= overdueMillis) {
+        boolean pausing = nowMillis - settledMillis < overdueMillis && nowMillis - resentMillis < overdueMillis / 2;
+        if (!pausing
+                && !outstanding.isEmpty()
+                && nowMillis - outstanding.getFirst().sentMillis() >= overdueMillis) {
+            resentMillis = nowMillis;
             Outstanding overdue = outstanding.remove();
             host.monitor().count("acknowledgements_resent", 1);
             send(overdue.message(), overdue.keys());
