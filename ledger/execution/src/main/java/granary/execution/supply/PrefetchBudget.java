@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrefetchBudget {
     /**
-     * The weight of one lane's batches that may be checked before they are ordered. A lane's budget is four ticks of a
-     * disperser's share of the peak. Any excess is checked when its block comes.
+     * The weight of a member's own batches that may be checked before they are ordered. Any excess is checked when its block comes.
      */
     static final int LANE_WEIGHT = 2 * BatchHeader.MAX_WEIGHT;
+
+    /** The same for a storage node's lane. This is four ticks of the busiest disperser's share of the standard capacity. */
+    private static final int SHARED_LANE_WEIGHT = 2 * LANE_WEIGHT;
 
     private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis) {}
 
@@ -77,7 +79,8 @@ final class PrefetchBudget {
     /** Returns null if the batch's lane has too little of its budget left. */
     @Nullable
     BatchDelivery admit(Hash batch, BatchHeader header) {
-        if (laneWeights.getOrDefault(header.disperser(), 0) + header.weight() > LANE_WEIGHT) {
+        if (laneWeights.getOrDefault(header.disperser(), 0) + header.weight()
+                > (header.disperser() instanceof NodeId ? SHARED_LANE_WEIGHT : LANE_WEIGHT)) {
             return null;
         }
         var delivery = new BatchDelivery(batch);
