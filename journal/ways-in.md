@@ -75,3 +75,7 @@ These are single runs on the shared machine, at a load of about 50, so they do n
 |---|---|---|
 | TypeScript: signed and submitted; by `transfer`, which verifies the gateway's signatures too | 1,514; 753 a second | 2,000 |
 | A statement of 100,000 entries as CSV; JSON; `camt.053`. They had taken 6.9, 12.4 and 18.0 s at a load of 14 | 3.9; 3.7; 5.4 s | 3 s |
+
+**Among 2 million accounts bulks are far slower,** presumably because scattered payers are read singly, with a seal each. One run at a load of 60, with shared signatures, gave 9,441 a second from 256 callers
+and 13,187 from 2,000. A look-up of many accounts in one message is the next step. 7,000 callers of single payments, who overflow the queue, got 5,406, and the heap needed no full collection.
+`scripts/gateway-crowd` passed on that network. An earlier run had served the modest caller through every flood, but a rebase broke the checkout's build before its last checks.
