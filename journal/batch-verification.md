@@ -109,7 +109,7 @@ gathering (16%, still cache misses), SHA-512 (about 7%), and nothing else above 
 - **Committee keys** are decoded once and kept with 2^128 times themselves, which halves the doublings: 21 signatures
   went from 16.8 to 12.0 µs, and 5 from 70 to 27. That takes 288 bytes a key. Tables of 18 KB a key came out about level
   on paper, before their cache misses, and were not built.
-- **Account keys are not cached.** A key that repeats within a batch is decoded once and its weights are added. A cache
+- **Account keys were not cached,** until they got [hints](flat-ledger.md). A key that repeats within a batch is decoded once and its weights are added. A cache
   that always hit would save about an eighth more. A real one saved 1%, as above: the hottest keys already repeat within
   the batch.
 
