@@ -26,7 +26,10 @@ Its neighbour, which was not profiled, took 38 µs a transfer in all its threads
 **Both targets are missed.** Measured in the same way, an executor now takes 24 to 25 µs where it took 38. These are single runs, at different times, on a busy machine.
 
 One network ran two executors of 7a4331f7 beside two new ones, half of them with AVX2, for 2.4 million transfers with no violation. It was starved of processors, so the old ones fell behind
-and the new ones served nearly all the receipts. Its costs, 46 and 52 µs against 40 and 49, therefore compare unlike work. We have no profile at full size: the one attempt was starved too.
+and the new ones served nearly all the receipts. Its costs, 46 and 52 µs against 40 and 49, therefore compare unlike work.
+
+At 31/60/13, on quiet machines with only AVX2 that the load saturated, the executors took 12.9 cores for 22,000 to 25,000 transfers a second at 267af6b4, and 12 for 28,000 to 30,000 at b8dc2cef.
+That is 41 µs and about 32. The runs were not by turns, the commits differ in the other layers too, and the later one lacks the change to parsing. No run lasted until the id window was full.
 
 ## What each change gains by itself
 
