@@ -41,6 +41,8 @@
  *   <li>Results and roots depend on genesis and the finalized chain alone: not on clocks, tuning, the order in which
  *       tasks end, or where ids lie in memory.
  *   <li>Whatever ordering does, confirmed blocks lie on one chain. Nothing else is attested, archived, indexed or answered.
+ *   <li>Only the present epoch's blocks are echoed or attested, and only its seals are served or taken for a snapshot. The
+ *       next opening block is echoed too, and runs only once its handover has come.
  *   <li>No echo leaves before its block is synced, and none conflicts with an earlier one unless a confirmed block does.
  *   <li>A body has at most one result, and an origin's id is used by at most one body, for ever.
  *   <li>No block runs unless the id window holds every result that could bear on it, and the key window every use of a

@@ -20,6 +20,12 @@
  *   <li>{@code StorageReadiness} says whether the node may sign, and whether it is ready.
  * </ol>
  *
+ * <h2>Epochs</h2>
+ *
+ * <p>A batch belongs to one epoch, so each epoch has its own {@code EpochIntake}, while following and repair go on. A newcomer
+ * has no intake, and its {@code PieceCopier} asks its predecessor for each piece before that is rebuilt. {@code EarlierPieces}
+ * says when a node holds all that came before its epoch. A leaver only serves.
+ *
  * <h2>The packages</h2>
  *
  * <p>{@code accept} takes pieces and signs for them, {@code serve} hands them out, and {@code repair} follows the chain

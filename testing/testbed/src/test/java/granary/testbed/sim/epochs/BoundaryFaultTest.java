@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes fail, sleep or fall behind just as an epoch ends. */
 class BoundaryFaultTest {
-    /** A node makes fewer writes than this between the opening block's finality and the new epoch's first receipt. */
+    /** A node fails at each of its first so many writes after the opening block is final. */
     private static final int WRITES_AT_A_BOUNDARY = 8;
 
     private enum Mishap {
@@ -48,7 +48,7 @@ class BoundaryFaultTest {
     }
 
     @ParameterizedTest
-    @Slow
+    @Slow(seconds = 60)
     @EnumSource(Layer.class)
     void aNodeFailsAtEachWriteOfTheBoundary(Layer layer) {
         for (Mishap mishap : Mishap.values()) {

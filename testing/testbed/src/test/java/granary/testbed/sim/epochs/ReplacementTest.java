@@ -75,7 +75,7 @@ class ReplacementTest {
     }
 
     @ParameterizedTest
-    @Slow
+    @Slow(seconds = 60)
     @EnumSource(Lie.class)
     void everyKeyIsReplacedOverSeveralEpochsBesideLiars(Lie lie) {
         Simulation ledger = running(4, NetworkSize.SMALL);
