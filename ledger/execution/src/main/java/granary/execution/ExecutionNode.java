@@ -19,28 +19,23 @@ import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Role;
-import granary.protocol.genesis.Timing;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
-import granary.protocol.state.Seal;
-import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +63,7 @@ public final class ExecutionNode implements NodeMachine {
     private static final long TICK_MILLIS = 250;
 
     private final Host host;
-    private final Timing timing;
+
     private final OpeningAccounts opening;
     private final Archive archive;
     private final EntryIndex index;
@@ -81,6 +76,7 @@ public final class ExecutionNode implements NodeMachine {
     private final HistoryRepair repair;
     private final EvidenceStore evidenceStore;
     private final ClientRouter clients;
+    private final NodeRouter nodes;
     private final Replica.Context replicaContext;
     private final ExecutionReporter reports;
     private final VoidBatchReporter voidBatches;
@@ -93,7 +89,7 @@ public final class ExecutionNode implements NodeMachine {
     private @Nullable Replica replica;
 
     private @Nullable String haltedBecause;
-    private @Nullable Seal lastSeal;
+
     private long lastHeight;
 
     public ExecutionNode(NodeIdentity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
@@ -114,7 +110,7 @@ public final class ExecutionNode implements NodeMachine {
         this.opening = opening;
         Verifier verifier = identity.verifier();
         Epoch epoch = identity.epoch();
-        timing = epoch.timing();
+
         evidenceStore = new EvidenceStore(disk);
         evidenceStore.enter(verifier);
         var events = new Events();
@@ -148,8 +144,10 @@ public final class ExecutionNode implements NodeMachine {
         replicaContext =
                 new Replica.Context(host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
         earlyWatches = new EarlyWatches(epoch);
-        clients = new ClientRouter(
-                host.monitor(), earlyWatches, operators, chain.server(), () -> Optional.ofNullable(replica));
+        Supplier<Optional<Replica>> running = () -> Optional.ofNullable(replica);
+        nodes = new NodeRouter(
+                host, epoch.timing(), chain, supply, attestor, stateSyncClient, repair, voidBatches, running);
+        clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), running);
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
 
@@ -170,7 +168,7 @@ public final class ExecutionNode implements NodeMachine {
     @Override
     public void enter(NodeIdentity next) {
         identity = next;
-        lastSeal = null;
+
         if (hasLeft()) {
             chain.leave();
             stopLedger();
@@ -193,15 +191,10 @@ public final class ExecutionNode implements NodeMachine {
     public void receive(Peer sender, Message message) {
         if (message instanceof ChainMessage about) {
             chain.receive(sender, about);
-            return;
-        }
-        switch (sender) {
-            case ClientId client -> clients.route(client, message);
-            case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
-            case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
-            case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
-            case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
-            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+        } else if (sender instanceof ClientId client) {
+            clients.route(client, message);
+        } else {
+            nodes.route(sender, message);
         }
     }
 
@@ -244,7 +237,9 @@ public final class ExecutionNode implements NodeMachine {
         if (status.state() != NodeStatus.State.READY || !isComplete()) {
             return Optional.of(status.detail());
         }
-        return lastSeal == null ? Optional.of("its state has yet to match a seal of this epoch") : Optional.empty();
+        return attestor.lastSeal().isEmpty()
+                ? Optional.of("its state has yet to match a seal of this epoch")
+                : Optional.empty();
     }
 
     @Override
@@ -257,53 +252,6 @@ public final class ExecutionNode implements NodeMachine {
 
     private boolean hasLeft() {
         return identity.role() == Role.LEAVER;
-    }
-
-    private void fromExecutor(NodeId peer, Message message) {
-        switch (message) {
-            case ExecutionMessage.Echoed(var block) -> chain.onEchoed(peer, block);
-            case ExecutionMessage.Attested(var attestation) -> {
-                chain.onAttested(peer, attestation.statement());
-                withReplica(_ -> attestor.receive(peer, attestation));
-            }
-            case ExecutionMessage.Chunk chunk -> stateSyncClient.receive(peer, chunk);
-            default -> answer(peer, message);
-        }
-    }
-
-    /** A newcomer may ask for what a peer may. Nothing that it says counts. */
-    private void answer(Peer peer, Message message) {
-        switch (message) {
-            case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
-            case ExecutionMessage.ChunkRequest request ->
-                withReplica(current -> current.stateSyncServer().receive(peer, request));
-
-            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
-        }
-    }
-
-    private void fromStorage(NodeId peer, Message message) {
-        switch (message) {
-            case StorageMessage.Forwarded forwarded -> {
-                if (replica != null && replica.isAtTip()) {
-                    follower.expectBlockWithin(timing.tickMillis() + timing.viewDeadlineMillis());
-                    supply.receive(peer, forwarded);
-                }
-            }
-            case StorageMessage.SealRequest _ -> {
-                if (lastSeal != null && host.network().hasRoom(peer)) {
-                    host.network().send(peer, new StorageMessage.Sealed(lastSeal));
-                }
-            }
-            case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
-            case StorageMessage.Pieces pieces -> onPieces(peer, pieces);
-            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
-        }
-    }
-
-    private void onPieces(Peer holder, StorageMessage.Pieces pieces) {
-        supply.receive(holder, pieces);
-        repair.receive(holder, pieces);
     }
 
     private void tick(Replica current) {
@@ -407,7 +355,7 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void sealed(SealedHead sealed) {
-            lastSeal = sealed.seal();
+
             withReplica(current -> current.sealed(sealed));
         }
 

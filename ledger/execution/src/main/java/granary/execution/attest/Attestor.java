@@ -21,6 +21,7 @@ import granary.protocol.verify.Verified;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class Attestor {
     private final BitSet muted = new BitSet();
 
     private NodeIdentity identity;
+    private @Nullable Seal lastSeal;
     private long height;
     private long heightAtLastTick;
     private long sealedHeight;
@@ -68,8 +70,14 @@ public final class Attestor {
 
     public void enter(NodeIdentity next) {
         identity = next;
+        lastSeal = null;
         muted.clear();
         reset();
+    }
+
+    /** The latest seal of the present epoch that has matched this node's own state. */
+    public Optional<Seal> lastSeal() {
+        return Optional.ofNullable(lastSeal);
     }
 
     /**
@@ -194,8 +202,8 @@ public final class Attestor {
         VoteCertificate finalization = own.finalization();
         if (finalization != null && head.height() > sealedHeight) {
             sealedHeight = head.height();
-            listener.sealed(new SealedHead(
-                    Seal.of(head.header(), own.statement(), witnesses, finalization, head.state()), head));
+            lastSeal = Seal.of(head.header(), own.statement(), witnesses, finalization, head.state());
+            listener.sealed(new SealedHead(lastSeal, head));
         }
     }
 

@@ -8,7 +8,6 @@ import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.Headers;
 import granary.protocol.message.ChainMessage.Tip;
-import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
@@ -75,6 +74,7 @@ public final class ChainFollower {
     private final ChainTipQuery tipQuery;
     private final BlockSources sources;
     private final SegmentChecker checker;
+    private final SilenceTimer silence;
     private BlockHeader head;
 
     /** This is null unless the caller has asked to change chains. */
@@ -83,12 +83,6 @@ public final class ChainFollower {
     private @Nullable Consumer<ChainSegment> forked;
     private boolean started;
     private boolean held;
-    private boolean resting;
-    private Clock.Timer timeout = Clock.Timer.NONE;
-    private long timeoutEndsMillis;
-
-    /** The shortest wait that the caller has named since we last asked for the next block. */
-    private long expectedMillis = Long.MAX_VALUE;
 
     public ChainFollower(
             Verifier verifier, Host host, Pace pace, BlockHeader after, Consumer<Verified<ChainSegment>> next) {
@@ -107,6 +101,7 @@ public final class ChainFollower {
         this.pace = pace;
         this.next = next;
         head = after;
+        silence = new SilenceTimer(host.clock(), pace.leastWaitMillis, SILENCE_MILLIS, this::onSilence);
         tipQuery = new ChainTipQuery(verifier, host, servers, this::onLaterTip);
         sources = new BlockSources(host, servers, () -> head.height() + 1);
         checker = new SegmentChecker(
@@ -191,7 +186,7 @@ public final class ChainFollower {
     public void hold() {
         held = true;
         checker.hold();
-        timeout.cancel();
+        silence.stop();
     }
 
     public void resume() {
@@ -213,12 +208,7 @@ public final class ChainFollower {
      * are asked. The sign need not be true: for each block, only a shorter wait than any before has an effect.
      */
     public void expectBlockWithin(long millis) {
-        if (!held && !resting && millis < expectedMillis) {
-            expectedMillis = millis;
-            if (host.clock().steadyMillis() + millis < timeoutEndsMillis) {
-                widenAfter(millis);
-            }
-        }
+        silence.expectWithin(millis);
     }
 
     /** Asks a node that has said that it holds the next block. It need not be of the layer that is followed. */
@@ -277,7 +267,7 @@ public final class ChainFollower {
         if (pace.restMillis == 0 || behind) {
             ask(silenceMillis);
         } else {
-            rest(silenceMillis);
+            silence.rest(pace.restMillis, () -> ask(silenceMillis));
         }
         next.accept(verified);
     }
@@ -300,34 +290,18 @@ public final class ChainFollower {
                 < LARGE_SEGMENT_ITEMS;
     }
 
-    private void rest(long silenceMillis) {
-        resting = true;
-        timeout.cancel();
-        timeout = host.clock().after(pace.restMillis, () -> ask(silenceMillis));
-    }
-
     private void ask(long silenceMillis) {
-        resting = false;
-        timeout.cancel();
-        if (held) {
-            return;
+        if (!held) {
+            // When we are far behind, answers are large and mostly alike, so one source is enough.
+            sources.ask(tipQuery.tip().height() - head.height() > 2 ? 1 : pace.sources);
+            silence.begin(silenceMillis);
         }
-        // When we are far behind, answers are large and mostly alike, so one source is enough.
-        sources.ask(tipQuery.tip().height() - head.height() > 2 ? 1 : pace.sources);
-        expectedMillis = Long.MAX_VALUE;
-        widenAfter(silenceMillis);
     }
 
-    private void widenAfter(long silenceMillis) {
-        timeout.cancel();
-        long waitMillis = Math.max(silenceMillis, pace.leastWaitMillis);
-        timeoutEndsMillis = host.clock().steadyMillis() + waitMillis;
-        timeout = host.clock().after(waitMillis, () -> {
-            if (!checker.isChecking()) {
-                sources.widen();
-            }
-            widenAfter(Math.min(SILENCE_MILLIS, silenceMillis * 3 / 2));
-        });
+    private void onSilence() {
+        if (!checker.isChecking()) {
+            sources.widen();
+        }
     }
 
     private void onLaterTip() {

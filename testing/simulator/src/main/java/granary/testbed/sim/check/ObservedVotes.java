@@ -49,7 +49,7 @@ final class ObservedVotes implements Observer {
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
         switch (message) {
-            case OrderingMessage.Proposal proposal -> see(from, proposal.vote());
+            case OrderingMessage.Proposed proposal -> see(from, proposal.vote());
             case OrderingMessage.Cast cast -> see(from, cast.vote());
             case OrderingMessage.Certified certified -> see(from, certified.certificate());
             case ChainMessage.Blocks blocks -> see(from, blocks.segment().finalization());

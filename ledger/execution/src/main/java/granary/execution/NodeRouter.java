@@ -1,0 +1,96 @@
+package granary.execution;
+
+import granary.execution.attest.Attestor;
+import granary.execution.catchup.HistoryRepair;
+import granary.execution.catchup.StateSyncClient;
+import granary.execution.chain.EchoedChain;
+import granary.execution.supply.ExecutionQueue;
+import granary.protocol.genesis.Guest;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Timing;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Host;
+import granary.protocol.verify.Fault;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Routes other nodes' messages to the parts of an executor that take them, and blames whoever may not send one. */
+record NodeRouter(
+        Host host,
+        Timing timing,
+        EchoedChain chain,
+        ExecutionQueue supply,
+        Attestor attestor,
+        StateSyncClient stateSyncClient,
+        HistoryRepair repair,
+        VoidBatchReporter voidBatches,
+        Supplier<Optional<Replica>> replica) {
+    void route(Peer sender, Message message) {
+        switch (sender) {
+            case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
+            case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
+            case Guest newcomer when message instanceof StorageMessage.SealRequest -> sendSeal(newcomer);
+            case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
+            case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
+            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void fromExecutor(NodeId peer, Message message) {
+        switch (message) {
+            case ExecutionMessage.Echoed(var block) -> chain.onEchoed(peer, block);
+            case ExecutionMessage.Attested(var attestation) -> {
+                chain.onAttested(peer, attestation.statement());
+                withReplica(_ -> attestor.receive(peer, attestation));
+            }
+            case ExecutionMessage.Chunk chunk -> stateSyncClient.receive(peer, chunk);
+            default -> answer(peer, message);
+        }
+    }
+
+    /** A newcomer may ask for what a peer may. Nothing that it says counts. */
+    private void answer(Peer peer, Message message) {
+        switch (message) {
+            case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
+            case ExecutionMessage.ChunkRequest request ->
+                withReplica(current -> current.stateSyncServer().receive(peer, request));
+
+            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void fromStorage(NodeId peer, Message message) {
+        switch (message) {
+            case StorageMessage.Forwarded forwarded -> {
+                if (replica.get().filter(Replica::isAtTip).isPresent()) {
+                    chain.follower().expectBlockWithin(timing.tickMillis() + timing.viewDeadlineMillis());
+                    supply.receive(peer, forwarded);
+                }
+            }
+            case StorageMessage.SealRequest _ -> sendSeal(peer);
+            case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
+            case StorageMessage.Pieces pieces -> onPieces(peer, pieces);
+            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
+
+    private void onPieces(Peer holder, StorageMessage.Pieces pieces) {
+        supply.receive(holder, pieces);
+        repair.receive(holder, pieces);
+    }
+
+    private void sendSeal(Peer holder) {
+        attestor.lastSeal()
+                .filter(_ -> host.network().hasRoom(holder))
+                .ifPresent(seal -> host.network().send(holder, new StorageMessage.Sealed(seal)));
+    }
+
+    private void withReplica(Consumer<Replica> action) {
+        replica.get().ifPresent(action);
+    }
+}
