@@ -9,7 +9,8 @@
  * <ul>
  *   <li><b>Sending:</b> the {@code TransactionOutbox} packs parcels and keeps their deadlines, {@code RetryingSender}
  *       gets them into batches, and {@code ReceiptWatcher} asks what became of them. What may not run yet waits in
- *       {@code EarlyTransactions}; what others send is watched by the {@code TransactionWatcher}.
+ *       {@code EarlyTransactions}, and what can run no more in {@code LapsedTransactions}. What others send
+ *       is watched by the {@code TransactionWatcher}.
  *   <li><b>Reading:</b> {@code VerifiedReader} puts a {@code ReadQuery} to executors. {@code FeedPageReader} and
  *       {@code StatementAssembler} get their pages through {@code IndexerClient}.
  *   <li><b>Verifying:</b> {@code ResponseVerifier} verifies every reply, and only the {@code OutcomeResolver} makes an

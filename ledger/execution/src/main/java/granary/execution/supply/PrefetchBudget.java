@@ -79,8 +79,8 @@ final class PrefetchBudget {
     /** Returns null if the batch's lane has too little of its budget left. */
     @Nullable
     BatchDelivery admit(Hash batch, BatchHeader header) {
-        if (laneWeights.getOrDefault(header.disperser(), 0) + header.weight()
-                > (header.disperser() instanceof NodeId ? SHARED_LANE_WEIGHT : LANE_WEIGHT)) {
+        int budget = header.disperser() instanceof NodeId ? SHARED_LANE_WEIGHT : LANE_WEIGHT;
+        if (laneWeights.getOrDefault(header.disperser(), 0) + header.weight() > budget) {
             return null;
         }
         var delivery = new BatchDelivery(batch);
