@@ -31,13 +31,16 @@ import java.util.stream.Stream;
  * asked, and all are asked only when the answer is overdue, because each signature costs its executor a search and a signing.
  */
 public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransactions.Lapsed> {
-    /**
-     * The fewest lapsed transactions that are asked about at once. With no more than this waiting, all executors are asked
-     * for their signatures, so that a faulty one costs no deadline.
-     */
-    private static final int LEAST_ASKED = 128;
+    /** With no more lapsed transactions than this, all executors are asked to sign, so that a faulty one costs no deadline. */
+    private static final int BACKLOG = 128;
 
-    /** The most that are asked about at once. The limit grows while answers take under half a receipt deadline. */
+    /** With more, an answer is overdue only after so many receipt deadlines, since all members may have such a backlog. */
+    private static final int BACKLOG_DEADLINES = 3;
+
+    /** The fewest that are asked about at once. In a backlog one in so many is asked of all, to find the quickest executors. */
+    private static final int LEAST_ASKED = 64;
+
+    /** The most that are asked about at once. The limit grows while answers come within a receipt deadline. */
     private static final int MOST_ASKED = 4096;
 
     /** How often the questions go out. */
@@ -53,6 +56,7 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
         private long overdueMillis;
         private int timesOverdue;
         private boolean needsSignatures;
+        private boolean isForAll;
 
         private Lapsed(TransactionKey key) {
             this.key = key;
@@ -76,11 +80,12 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
     private final SequencedSet<Lapsed> queued = new LinkedHashSet<>();
     private final SequencedSet<Lapsed> underWay = new LinkedHashSet<>();
 
-    /** The executors that have let an answer become overdue, the latest last. They are asked after the others. */
-    private final SequencedSet<NodeId> slow = new LinkedHashSet<>();
+    /** The executors that answered first when all were asked, the latest first. They are asked before the others. */
+    private final SequencedSet<NodeId> quick = new LinkedHashSet<>();
 
     private int limit = LEAST_ASKED;
     private long callersDueMillis = Long.MAX_VALUE;
+    private long begun;
     private boolean ticking;
 
     public LapsedTransactions(Host host, Timing timing, ExecutorSelector selector) {
@@ -126,14 +131,20 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
 
     @Override
     public void saved(Lapsed lapsed, Answer.Saved answer, NodeId executor) {
+        if (lapsed.isForAll) {
+            quick.addFirst(executor);
+        }
         answer(lapsed, answer);
     }
 
     @Override
     public void answer(Lapsed lapsed, Answer answer) {
         if (underWay.contains(lapsed)) {
-            boolean prompt = host.clock().steadyMillis() - lapsed.firstAskedMillis < deadlineMillis / 2;
+            boolean prompt = host.clock().steadyMillis() - lapsed.firstAskedMillis < deadlineMillis;
             limit = Math.clamp(limit + (prompt ? 1L : -1L), LEAST_ASKED, MOST_ASKED);
+        }
+        if (lapsed.isForAll) {
+            lapsed.executorsReportingNoResult().forEach(quick::addFirst);
         }
         release(lapsed, _ -> true, answer);
     }
@@ -161,7 +172,8 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
         while (underWay.size() < limit && !queued.isEmpty()) {
             Lapsed next = queued.removeFirst();
             next.firstAskedMillis = nowMillis;
-            next.overdueMillis = nowMillis + deadlineMillis;
+            next.overdueMillis = nowMillis + patienceMillis();
+            next.isForAll = hasBacklog() && begun++ % LEAST_ASKED == 0;
             underWay.add(next);
         }
         underWay.forEach(lapsed -> askAnewIfOverdue(lapsed, nowMillis));
@@ -170,28 +182,38 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
         tickAfter(TICK_MILLIS);
     }
 
+    /** The first time, only more executors are asked. After that the question or its answer may have been lost. */
     private void askAnewIfOverdue(Lapsed lapsed, long nowMillis) {
         if (nowMillis >= lapsed.overdueMillis) {
-            if (lapsed.timesOverdue == 0) {
-                lapsed.executorsReportingNoResult().forEach(lapsed.asked::remove);
-                lapsed.asked.forEach(slow::addLast);
+            if (lapsed.timesOverdue > 0) {
+                lapsed.asked.retainAll(lapsed.absences().signers());
             }
-            lapsed.asked.clear();
-            lapsed.overdueMillis = nowMillis + Backoff.millisAfter(deadlineMillis, ++lapsed.timesOverdue);
+            lapsed.isForAll = true;
+            lapsed.overdueMillis = nowMillis + Backoff.millisAfter(patienceMillis(), ++lapsed.timesOverdue);
         }
+    }
+
+    private long patienceMillis() {
+        return hasBacklog() ? BACKLOG_DEADLINES * deadlineMillis : deadlineMillis;
+    }
+
+    private boolean hasBacklog() {
+        return byId.size() > BACKLOG;
     }
 
     private void ask() {
         List<NodeId> usable = selector.first(selector.size());
-        List<NodeId> order = Stream.concat(
-                        usable.stream().filter(executor -> !slow.contains(executor)),
-                        slow.stream().filter(usable::contains))
+        List<NodeId> order = Stream.concat(quick.stream().filter(usable::contains), usable.stream())
+                .distinct()
                 .toList();
         var questions = new TreeMap<NodeId, List<TransactionKey>>();
         for (Lapsed lapsed : underWay) {
-            for (NodeId executor : order.subList(0, Math.min(order.size(), executorsFor(lapsed)))) {
-                if (lapsed.asked.add(executor)) {
-                    questions.computeIfAbsent(executor, _ -> new ArrayList<>()).add(lapsed.key);
+            int wanted = executorsFor(lapsed);
+            for (int next = 0; next < order.size() && lapsed.asked.size() < wanted; next++) {
+                if (lapsed.asked.add(order.get(next))) {
+                    questions
+                            .computeIfAbsent(order.get(next), _ -> new ArrayList<>())
+                            .add(lapsed.key);
                 }
             }
         }
@@ -204,7 +226,7 @@ public final class LapsedTransactions implements OpenOutcomeQueries<LapsedTransa
     }
 
     private int executorsFor(Lapsed lapsed) {
-        if (lapsed.timesOverdue > 0 || (lapsed.needsSignatures && byId.size() <= LEAST_ASKED)) {
+        if (lapsed.isForAll || (lapsed.needsSignatures && !hasBacklog())) {
             return selector.size();
         }
         return lapsed.needsSignatures ? selector.quorum() : 1;

@@ -6,6 +6,7 @@ import granary.client.answer.Answer;
 import granary.client.peer.ExecutorSelector;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Absent;
+import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.state.Absence;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
@@ -58,7 +59,7 @@ class RetriedExpiredIdsTest {
     }
 
     @Test
-    void fourSilentExecutorsCostABacklogOfExpiredIdsADeadlineEach() {
+    void fourSilentExecutorsCostABacklogOfExpiredIdsOnlyAFewDeadlines() {
         stage.answerTo(stage.transfer(1));
         order.subList(0, 4).forEach(executor -> stage.executorLags(executor, 3_600_000));
         List<Call> expired = submitExpired(2000);
@@ -66,6 +67,20 @@ class RetriedExpiredIdsTest {
         stage.awaitAnswers();
 
         assertThat(expired).allMatch(call -> call.answer instanceof Answer.Expired);
+    }
+
+    /** After an outage, the executors that stayed up are ready long before the others. */
+    @Test
+    void executorsThatHaveSignedAreNotAskedAgainWhileTheyAreTooFew() {
+        stage.answerTo(stage.transfer(1));
+        order.subList(4, order.size()).forEach(executor -> stage.executorLags(executor, 3_600_000));
+        submitExpired(2000);
+        stage.world.runFor(20_000);
+
+        assertThat(stage.scripted(order.get(1)).received(Watch.class))
+                .flatExtracting(Watch::keys)
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
     }
 
     @Test
