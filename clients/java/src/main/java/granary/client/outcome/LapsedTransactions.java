@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Finds out what became of submitted transactions whose ids' windows a verified seal shows to have closed. They can no
+ * Finds out what became of submitted transactions whose ids' windows have closed. They can no
  * longer run, so they are not sent, and take no room in the send window from those that can. A long outage leaves every
  * member with thousands of them.
  *

@@ -30,6 +30,7 @@ public final class LedgerClock {
     private final Clock clock;
     private long height = -1;
     private long sealedMillis = NEVER;
+    private long presumedMillis = NEVER;
     private long heardMillis;
 
     /** Whether the blocks between the last two seals were quick, on average. */
@@ -70,6 +71,7 @@ public final class LedgerClock {
         height = seal.height();
         sealedMillis = seal.timeMillis();
         heardMillis = now;
+        presumedMillis = NEVER;
     }
 
     public long height() {
@@ -92,6 +94,21 @@ public final class LedgerClock {
      */
     public long lagMillis() {
         return lagMillis;
+    }
+
+    /**
+     * An executor has said that an id's window has closed. After an outage it can say so long before there is a seal, and until
+     * then the ledger is taken to have reached the time that both of this client's clocks show.
+     */
+    public void onWordOfClosedWindow() {
+        if (height >= 0 && !isCurrent()) {
+            presumedMillis = Math.min(estimateMillis(), clock.wallMillis()) - AGREEMENT_MILLIS;
+        }
+    }
+
+    /** Returns a time that the ledger has passed. It decides what is still worth sending, and never an outcome. */
+    public long reachedMillis() {
+        return Math.max(sealedMillis, presumedMillis);
     }
 
     /** Returns the ledger time of the highest seal. */

@@ -120,6 +120,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     @Override
     public void askAll(PendingTransaction pending) {
+        ledger.onWordOfClosedWindow();
         receiptWatcher.askAll(pending.parcel);
     }
 
@@ -287,10 +288,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     private void handOverLapsed() {
-        if (ledger.sealedMillis() > firstClosesMillis) {
+        if (ledger.reachedMillis() > firstClosesMillis) {
             firstClosesMillis = Long.MAX_VALUE;
             for (Parcel parcel : List.copyOf(parcels.values())) {
-                if (ledger.sealedMillis() > parcel.firstClosesMillis) {
+                if (ledger.reachedMillis() > parcel.firstClosesMillis) {
                     parcel.firstClosesMillis = Long.MAX_VALUE;
                     parcel.waiting().forEach(this::handOverIfLapsed);
                 }
@@ -308,7 +309,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     private boolean hasLapsed(TransactionKey key) {
-        return ledger.sealedMillis() > key.id().closesMillis(timing);
+        return ledger.reachedMillis() > key.id().closesMillis(timing);
     }
 
     private void noteClosing(PendingTransaction pending) {
