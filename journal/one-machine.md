@@ -106,3 +106,19 @@ beside builds, and are quoted as such.
 
 Lies still cost over 2 s at their start. Storage's 5 cores are flat in the profile, and fall only with fewer batches: two
 dispersers save about 2 cores, and [would fill a real link](batch-size.md). Executors spend 14 µs on a transfer, of which the ledger's own work is about 5.
+
+## JVM options, side by side
+
+Nodes of one network at 100 transfers a second were given different options in turn, so all met the same traffic and the same noise. It was one run with AVX2, on a host that withheld a fifth of the processors, so only the ratios count.
+
+| Thousandths of a core | Orderer: first 90 s; fourth minute | Holder: the same |
+|---|---:|---:|
+| As it is | 153; 298 | 117; 128 |
+| The optimising compiler for all code, with little inlining | 202; 254 | 143; 115 |
+| The same, sooner and with less | 206; 261 | 150; 116 |
+| No profiling in the quick compiler | 160; 300 | 130; 127 |
+| More inlining in it, and Netty's checks off | 174; 289 | 136; 123 |
+| Three times the young generation, touched at the start | 152; 292 | 117; 127 |
+
+Only the optimising compiler gains, about 13% once warm, and it costs a third more while a network starts, which is when one machine is most short. Nothing was changed.
+On executors, a larger touched heap and a later optimiser made no difference, and still less inlining cost 30%. A run at 15,000 a second did not end in time.

@@ -1,8 +1,8 @@
 package granary.cli;
 
+import granary.cli.terminal.UserFiles;
 import granary.localnet.ClassCacheTraining;
 import granary.localnet.CommandCache;
-import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,7 +17,7 @@ final class CommandTraining {
         Path dir = Path.of(args[0]);
         Path payments = dir.resolve("payments.csv");
         ClassCacheTraining.twice(dir, _ -> {
-            AtomicFile.writeOrFail(payments, "from,to,amount,asset\n0,1,5,UNIT@0\n");
+            UserFiles.writeOrFail(payments, "from,to,amount,asset\n0,1,5,UNIT@0\n");
             run(dir, "transfer", "--from", "0", "--to", "1", "--amount", "5", "--receipt", dir + "/receipt.json");
             run(dir, "balance", "0", "--json");
             run(dir, "pay", payments.toString());

@@ -1,6 +1,5 @@
 package granary.runtime.disk;
 
-import granary.runtime.SetupException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -11,11 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
-/** Reads small text files, and writes them atomically, so that none is seen half written even after a power cut. */
+/** Writes files atomically, so that none is seen half written even after a power cut. */
 public final class AtomicFile {
-    /** This limit is above the largest evidence file, which holds a whole batch. */
-    private static final long MAX_BYTES = 16 << 20;
-
     private static final String PRIVATE = "rw-------";
 
     /** Text that is written as it is made. */
@@ -31,7 +27,11 @@ public final class AtomicFile {
 
     /** Creates or replaces a file that only its owner can read. */
     public static void write(Path file, String text) throws IOException {
-        place(file, of(out -> out.write(text)), PRIVATE, true);
+        write(file, out -> out.write(text));
+    }
+
+    public static void write(Path file, Text text) throws IOException {
+        place(file, of(text), PRIVATE, true);
     }
 
     /** As {@link #write}, but throws a {@link java.nio.file.FileAlreadyExistsException} if the name is taken. */
@@ -70,43 +70,5 @@ public final class AtomicFile {
             Files.deleteIfExists(partial);
         }
         Folders.sync(folder);
-    }
-
-    /** Writes the file, and ends the command if that fails. */
-    public static void writeOrFail(Path file, String text) {
-        writeOrFail(file, out -> out.write(text));
-    }
-
-    public static void writeOrFail(Path file, Text text) {
-        try {
-            place(file, of(text), PRIVATE, true);
-        } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
-        }
-    }
-
-    /** Checks in advance a file that will be written only after something that cannot be undone. */
-    public static void requireWritable(Path file) {
-        Path folder = file.toAbsolutePath().getParent();
-        boolean replaceable = Files.notExists(file) || Files.isRegularFile(file);
-        if (!replaceable || folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
-            throw new SetupException("cannot write to " + file);
-        }
-    }
-
-    public static String read(Path file) {
-        return read(file, MAX_BYTES);
-    }
-
-    public static String read(Path file, long maxBytes) {
-        try (var in = Files.newInputStream(file)) {
-            byte[] bytes = in.readNBytes(Math.toIntExact(maxBytes + 1));
-            if (bytes.length > maxBytes) {
-                throw new SetupException(file + " is too large to be one of the ledger's files");
-            }
-            return new String(bytes, StandardCharsets.UTF_8);
-        } catch (IOException e) {
-            throw SetupException.unreadable(file, e);
-        }
     }
 }

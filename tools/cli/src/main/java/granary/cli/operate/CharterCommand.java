@@ -6,6 +6,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.custody.KeyFiles;
@@ -20,7 +21,6 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Terms;
-import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,7 +96,7 @@ public final class CharterCommand extends BaseCommand {
         public Integer call() {
             MemberFolder folder = MemberFolder.open(common.dir());
             Genesis genesis = folder.genesis();
-            AtomicFile.requireWritable(out);
+            UserFiles.requireWritable(out);
             var newcomer = new Newcomer(seat, folder.numberIn(genesis), folder.newNodeAt(HostAndPort.parse(address)));
             newcomer.write(out, genesis);
             String key = newcomer.address().key().toString();
@@ -188,7 +188,7 @@ public final class CharterCommand extends BaseCommand {
                         "Nothing was signed: " + why + ".");
                 return ExitCode.REFUSED;
             }
-            AtomicFile.requireWritable(file);
+            UserFiles.requireWritable(file);
             AmendmentDraft signed = draft.signedWith(
                     key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key));
             signed.write(file);

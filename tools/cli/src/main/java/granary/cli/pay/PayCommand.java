@@ -5,8 +5,8 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,7 +93,7 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
 
     void requireWritableReport() throws IOException {
         if (reportFile != null) {
-            AtomicFile.requireWritable(reportFile);
+            UserFiles.requireWritable(reportFile);
             if (Files.exists(reportFile) && Files.exists(file) && Files.isSameFile(reportFile, file)) {
                 throw new SetupException("the report would overwrite the payments");
             }

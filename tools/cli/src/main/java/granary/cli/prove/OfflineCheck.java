@@ -2,6 +2,7 @@ package granary.cli.prove;
 
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.UserFiles;
 import granary.client.file.FileVerdict;
 import granary.client.file.HandoverFile;
 import granary.client.file.ProofFile;
@@ -11,7 +12,6 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.verify.Verifier;
 import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -52,7 +52,7 @@ final class OfflineCheck {
 
     String text() {
         if (text == null) {
-            text = AtomicFile.read(file, MAX_BYTES);
+            text = UserFiles.read(file, MAX_BYTES);
         }
         return text;
     }
@@ -96,7 +96,7 @@ final class OfflineCheck {
         try {
             return handoversFile == null
                     ? verifier
-                    : HandoverFile.read(AtomicFile.read(handoversFile, MAX_BYTES), verifier);
+                    : HandoverFile.read(UserFiles.read(handoversFile, MAX_BYTES), verifier);
         } catch (MalformedException e) {
             throw new SetupException(
                     "cannot use " + handoversFile + ": " + SafeText.of(String.valueOf(e.getMessage())), e);

@@ -6,6 +6,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.file.PaymentFile;
 import granary.client.trade.Amounts;
 import granary.protocol.codec.MalformedException;
@@ -16,7 +17,6 @@ import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -79,7 +79,7 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
             }
             PaymentFile file = found.get();
             if (out != null) {
-                AtomicFile.writeOrFail(out, file.toJson(session.epoch()));
+                UserFiles.writeOrFail(out, file.toJson(session.epoch()));
             }
             OfflineCheck.Proven proven = describe(file);
             common.print(proven.fields(), proven.forPeople());

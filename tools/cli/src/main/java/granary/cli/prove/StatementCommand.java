@@ -9,6 +9,7 @@ import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
 import granary.client.trade.SafeText;
@@ -131,10 +132,10 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         boolean camt = hasSuffix(path, ".xml");
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
-            AtomicFile.writeOrFail(
+            UserFiles.writeOrFail(
                     path, Camt053.of(file.statement(), known.genesis(), ibans, System.currentTimeMillis())::writeTo);
         } else {
-            AtomicFile.writeOrFail(path, textOf(file, known, hasSuffix(path, ".csv")));
+            UserFiles.writeOrFail(path, textOf(file, known, hasSuffix(path, ".csv")));
         }
         common.print(
                 file.putSummary(JsonNodeFactory.instance.objectNode())

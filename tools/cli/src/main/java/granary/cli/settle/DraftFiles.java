@@ -2,13 +2,13 @@ package granary.cli.settle;
 
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
+import granary.cli.terminal.UserFiles;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -18,7 +18,7 @@ final class DraftFiles {
     private DraftFiles() {}
 
     static Draft read(Path file, Epoch known) {
-        return Draft.read(AtomicFile.read(file), new Verifier(known, Ed25519.SCHEME));
+        return Draft.read(UserFiles.read(file), new Verifier(known, Ed25519.SCHEME));
     }
 
     /**
@@ -43,7 +43,7 @@ final class DraftFiles {
     }
 
     static void write(Draft draft, Path file) {
-        AtomicFile.writeOrFail(file, draft.toJson().toPrettyString() + "\n");
+        UserFiles.writeOrFail(file, draft.toJson().toPrettyString() + "\n");
     }
 
     static String nextStep(Draft draft, Path file) {

@@ -7,6 +7,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.interbank.Netting;
 import granary.client.interbank.NettingScheme;
 import granary.client.trade.Amounts;
@@ -17,7 +18,6 @@ import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,7 +67,7 @@ public final class NettingCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 ProofBundle proofBundle = session.proofBundle(timeout.deadline());
-                return run(ledger, proofBundle, NettingScheme.read(AtomicFile.read(schemeFile), proofBundle));
+                return run(ledger, proofBundle, NettingScheme.read(UserFiles.read(schemeFile), proofBundle));
             }
         }
 

@@ -7,6 +7,7 @@ import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
@@ -15,7 +16,6 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -204,7 +204,7 @@ final class OperationSubmitter implements Resumable {
                             .formatted(Instant.ofEpochMilli(id.timeMillis())));
         }
         if (receiptFile != null) {
-            AtomicFile.requireWritable(receiptFile);
+            UserFiles.requireWritable(receiptFile);
         }
     }
 

@@ -6,6 +6,7 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.interbank.Route;
 import granary.client.interbank.RouteFile;
 import granary.client.interbank.RouteGateway;
@@ -14,7 +15,6 @@ import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
 import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
@@ -132,7 +132,7 @@ public final class RouteCommand extends BaseCommand {
     }
 
     private static void write(CommonOptions common, RouteTable routes) {
-        AtomicFile.writeOrFail(
+        UserFiles.writeOrFail(
                 new RouteFile(common.dir()).path(), routes.toJson().toPrettyString() + "\n");
     }
 

@@ -1,5 +1,6 @@
 package granary.cli.settle;
 
+import granary.cli.terminal.UserFiles;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.Transaction;
@@ -34,7 +35,7 @@ record SentOrders(Path dir) {
             return Optional.empty();
         }
         try {
-            Stored stored = JsonMapper.shared().readValue(AtomicFile.read(file(id)), Stored.class);
+            Stored stored = JsonMapper.shared().readValue(UserFiles.read(file(id)), Stored.class);
             var order = new SignedOrder(Transaction.parse(Bytes.wrap(stored.transaction())), stored.sentences());
             return Optional.of(new Sent(stored.request(), order));
         } catch (JacksonException | MalformedException e) {

@@ -9,6 +9,7 @@ import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
+import granary.cli.terminal.UserFiles;
 import granary.client.answer.Answer;
 import granary.client.interbank.Netting;
 import granary.client.trade.Draft;
@@ -21,7 +22,6 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.io.Console;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -88,7 +88,7 @@ public final class TradeCommand extends BaseCommand {
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 TransactionId id = drafting.newId(ledger.genesis());
                 ProofBundle proofBundle = session.proofBundle(timeout.deadline());
-                List<Operation> operations = OperationJson.read(AtomicFile.read(terms), proofBundle);
+                List<Operation> operations = OperationJson.read(UserFiles.read(terms), proofBundle);
                 Draft draft =
                         drafting.draft(id, operations, proofBundle, ledger.wallet(), new KeyNames(common), List.of());
                 return DraftFiles.create(common, draft, out);
@@ -215,7 +215,7 @@ public final class TradeCommand extends BaseCommand {
                                 draft.missing().isEmpty() && draft.opensMillis() <= System.currentTimeMillis());
                 SignedOrder order = SignedOrder.of(draft);
                 if (receiptFile != null) {
-                    AtomicFile.requireWritable(receiptFile);
+                    UserFiles.requireWritable(receiptFile);
                 }
                 awaitWindow(draft.opensMillis());
                 common.sending().earlierTryMayHaveSent(true);

@@ -1,0 +1,53 @@
+package granary.cli.terminal;
+
+import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Reads and writes the text files that a user names, and ends the command with the reason if that fails. */
+public final class UserFiles {
+    /** This limit is above the largest evidence file, which holds a whole batch. */
+    private static final long MAX_BYTES = 16 << 20;
+
+    private UserFiles() {}
+
+    public static void writeOrFail(Path file, String text) {
+        writeOrFail(file, out -> out.write(text));
+    }
+
+    public static void writeOrFail(Path file, AtomicFile.Text text) {
+        try {
+            AtomicFile.write(file, text);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
+        }
+    }
+
+    /** Checks in advance a file that will be written only after something that cannot be undone. */
+    public static void requireWritable(Path file) {
+        Path folder = file.toAbsolutePath().getParent();
+        boolean replaceable = Files.notExists(file) || Files.isRegularFile(file);
+        if (!replaceable || folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
+            throw new SetupException("cannot write to " + file);
+        }
+    }
+
+    public static String read(Path file) {
+        return read(file, MAX_BYTES);
+    }
+
+    public static String read(Path file, long maxBytes) {
+        try (var in = Files.newInputStream(file)) {
+            byte[] bytes = in.readNBytes(Math.toIntExact(maxBytes + 1));
+            if (bytes.length > maxBytes) {
+                throw new SetupException(file + " is too large to be one of the ledger's files");
+            }
+            return new String(bytes, StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw SetupException.unreadable(file, e);
+        }
+    }
+}
