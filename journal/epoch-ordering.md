@@ -26,6 +26,7 @@ The design has a node take missed handovers in turn. Only the first can put its 
 Each opening block that the gap brings gets its handover's finalization.
 
 The boundary's 27 scenarios passed at their first run, which says little by itself. So three planted bugs check that they can fail.
+None of them wiped a second orderer, so it took a chaos run to find [B930](bugs/B930-ready-before-a-second-fence.md).
 
 ## The commands
 

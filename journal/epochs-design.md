@@ -1,6 +1,6 @@
 # Epochs: changing members, nodes, keys and software
 
-**This is a design. None of it is built.** Today members, nodes and keys are fixed at genesis. The rules of the boundary, of its
+**This is the design, as it stood before anything was built.** [The manual](../docs/epochs.md) says what exists. The rules of the boundary, of its
 fence and of the hand-over of data are [checked by Spin](../testing/spec/README.md#epochs) on four nodes. The rest is argued only, and all times are
 estimates. [The journal](epochs.md) says what else was considered, and how the design was attacked. Figures are for the standard network.
 
