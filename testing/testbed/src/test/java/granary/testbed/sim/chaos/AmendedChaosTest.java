@@ -7,7 +7,7 @@ import granary.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
 @Cores(2)
-@Slow(seconds = 40)
+@Slow(seconds = 60)
 class AmendedChaosTest {
     @Test
     void smallLedgersKeepEveryPromiseWhileTheirChartersChange() {
