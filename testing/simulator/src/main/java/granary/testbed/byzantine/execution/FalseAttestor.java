@@ -198,7 +198,7 @@ public final class FalseAttestor extends ByzantineBehaviour {
         if (context.random().nextBoolean()) {
             truth.executors().entries().forEach(entry -> signers.putIfAbsent(entry.signer(), entry.signature()));
         }
-        return new Seal(attestation, CommitteeSignatures.of(signers), truth.finalization(), state);
+        return new Seal(attestation, CommitteeSignatures.of(signers), truth.finalization(), state, truth.header());
     }
 
     private static Attestation falsified(Attestation truth) {
