@@ -303,6 +303,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B822](B822-a-forgotten-refusal-was-paid.md) | A row that 0.2.0 had had refused was signed again unasked | fixed |
 | [B823](B823-old-runs-imported-late-or-in-part.md) | An old run could lose its name, or move to other keys | fixed |
 | [B824](B824-old-keys-that-name-an-id.md) | An old key that named the caller's own id could be cancelled after it had paid | fixed |
+| [B930](B930-ready-before-a-second-fence.md) | An orderer said `ready` just before a boundary fenced it again | fixed |
 
 ## What the fixes cost together
 
