@@ -1,6 +1,6 @@
 # Overload without a cliff
 
-Figures are from single runs at 31/60/13. "Simulated" means `sim --load N --cores 32`, whose model carries about 51,000 transfers a second with a signature each.
+Figures are from single runs at 31/60/13. "Simulated" means `sim --load N --cores 32`, whose model carries 50,000 transfers a second, with a signature each, on 29.8 of the cores.
 "Real" means `bench --size full --keyed` on a quiet machine of 32 cores with only AVX2.
 
 ## The problem

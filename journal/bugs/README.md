@@ -295,6 +295,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B783](B783-tokens-on-slow-links.md) | On very slow links a gateway serves no token | fixed |
 | [B870](B870-late-receipts-made-more-work.md) | Late receipts made more work, and so more late receipts | fixed |
 | [B871](B871-expired-ids-held-up-new-transfers.md) | After a long outage, expired ids held up new transfers | fixed |
+| [B872](B872-void-blocks-closed-the-spare.md) | Blocks of void batches closed the spare for two seconds | fixed |
 | [B850](B850-a-cache-from-another-copy.md) | A key cache from another copy of the ledger hid keys | fixed |
 | [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 | [B820](B820-one-key-of-two-old-gateways.md) | A key that two gateways of 0.2.0 had used kept only one of its answers | fixed |

@@ -150,6 +150,7 @@ final class Replica {
             return;
         }
         node.reader.feed();
+        boolean wasApplied = running != null && running.run.isDone();
         Running current = running == null ? begin() : running;
         running = current;
         if (current == null) {
@@ -158,9 +159,10 @@ final class Replica {
         if (!current.run.isDone()) {
             current.run.advance(node.tuning.sliceTransactions());
             yieldTurn();
-            if (current.run.isDone()) {
-                onApplied(current.block);
-            }
+        }
+        // A block of void batches is done as soon as it begins, and its weight must be reported too.
+        if (current.run.isDone() && !wasApplied) {
+            onApplied(current.block);
         }
         if (current.run.isDone() && isConfirmed(current.block.header())) {
             running = null;

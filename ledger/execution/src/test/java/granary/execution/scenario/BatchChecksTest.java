@@ -204,6 +204,33 @@ class BatchChecksTest {
     }
 
     @Test
+    void orderersHearAtOnceThatAHeavyBlockOfVoidBatchesHasRun() {
+        BatchCode.Coded coded = chain.encode(List.of(skipped));
+        layer.awaitReady();
+
+        // The repeated report, every two seconds, could cover for only one of these.
+        for (int block = 0; block < 2; block++) {
+            long nowMillis = world.wallMillis();
+            List<SignedHeader> overstated = Stream.of(nowMillis - 1, nowMillis)
+                    .map(cutMillis -> new BatchHeader(
+                            NodeId.storage(0),
+                            coded.batch().length(),
+                            BatchHeader.MAX_WEIGHT,
+                            coded.root(),
+                            cutMillis,
+                            cutMillis + 1000))
+                    .map(header -> chain.disperse(header, coded))
+                    .toList();
+            long height = layer.order(overstated, List.of()).height();
+            world.runFor(300);
+
+            assertThat(chain.orderers().getFirst().received(ExecutionMessage.Progress.class))
+                    .filteredOn(report -> report.height() >= height)
+                    .hasSizeGreaterThanOrEqualTo(layer.executors().size());
+        }
+    }
+
+    @Test
     void forgedSignatureVoidsItsBatchAlthoughATrueOneForTheSameRootCameFirst() {
         var forged = new Authorisation(NO_SIGNATURE, 0, 1, MerklePath.EMPTY);
 
