@@ -12,12 +12,11 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** One table of {@code docs/parameters.md}, made from the constants and the Javadoc of some of a module's packages. */
+/** One table of {@code docs/parameters.md}, made from the constants of some of a module's packages. */
 record ParameterTable(String title, String module, String subpackages) {
     /** Markers and scales of arithmetic, which tune nothing. */
     private static final Set<String> NOT_PARAMETERS = Set.of("NEVER", "NO_GOAL", "SCALE");
@@ -49,18 +48,7 @@ record ParameterTable(String title, String module, String subpackages) {
         String constants = parametersOf(type).stream()
                 .map(field -> "`" + field.getName() + "` " + shown(field))
                 .collect(joining("; "));
-        return "| [`%s`](../%s): %s | %s |\n".formatted(type.getSimpleName(), path(type), summary(type), constants);
-    }
-
-    /** The first clause of the class's Javadoc. */
-    private String summary(Class<?> type) {
-        String comment = Optional.of(source(type).split("\n/\\*\\*", 2))
-                .filter(parts -> parts.length == 2)
-                .orElseThrow(() -> new IllegalStateException(type.getSimpleName() + " has no Javadoc"))[1];
-        return comment.replaceAll("\\s+\\*?\\s*", " ")
-                .replaceAll("\\{@(?:code|link) ([^}]+)}", "`$1`")
-                .split("[.:;] |, (?=so |because |since |to |which |for |with |as |from |starting )", 2)[0]
-                .strip();
+        return "| [`%s`](../%s) | %s |\n".formatted(type.getSimpleName(), path(type), constants);
     }
 
     /** Returns the path from the repository's root. */
