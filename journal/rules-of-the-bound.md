@@ -88,3 +88,24 @@ If both hold, one batch could need over a third of the certificate. So when a wa
 each orderer asks its holders to acknowledge it alone (`SignAlone`). The forty honest holders answer, and it then needs about 3 kB whatever the liars do. An orderer gives at most
 eight turns a tick, and the lane whose last turn is longest ago goes first. A turn asks about the lane's newest dear batch, and each answer also names up to fifteen of the lane's batches before it.
 A member's lane that does not flood also gets a turn when three of its batches have neither a place nor such answers, however cheap each is. They then share one quorum of signatures.
+
+## The argument
+
+1. **The shortcut costs at most D.** Every late parcel is copied, whoever failed. Blame decides only how soon the shortcut is tried again.
+2. **Cutting: 2T.** The client's next batch leaves within two ticks. It cuts less often only while four batches are unanswered, and a transfer that waits for that reason
+   arrived later than those. Each of three processes cuts every fourth tick, which keeps their lane within the holders' quota and makes this step 4T.
+3. **Certifying: T + 2δ.** Forty honest holders get their pieces within δ. None can be over the lane's quota, which only the member uses.
+   Each acknowledges at its next tick, and every honest orderer has all forty within δ more. So every honest leader can certify the batch,
+   whatever the other twenty holders do.
+4. **Reaching an honest leader: T + 4kδ.** A block is due a tick after the last. A faulty leader's view ends at most 3δ after that, and the
+   votes to nullify take δ. A late block earns the next leader no more time, so the tick is paid once.
+   If a liar kept its block or the notarization from anybody, honest orderers relay both unasked, in time for the next leader's 3δ.
+5. **Ordering: 3δ.** The honest leader includes the batch, because it is within a reservation and a window that nobody else can draw on, and has [a place](#room-in-the-certificate)
+   that no later batch can take. Proposal, notarization and finalization take δ each. After a long run of faulty leaders the places take several blocks, oldest first.
+   That these stay within the bound is [measured](bugs/B240-room-in-the-certificate.md#tests), not proved, and B640 breaks it. Nor has the sum a term for a dear batch,
+   which was measured to cost about a tick, and 0.6 s if every lane has them.
+6. **Reaching the executors: 5δ.** The block takes δ to reach five honest executors, and their echoes take δ. One that lacks the block asks them for it, which
+   takes 2δ, and its own echo takes δ. The five have meanwhile fetched the pieces that were not forwarded, in 2δ. If fewer get the block or the pieces,
+   they ask more orderers or holders after a few δ, which the bound leaves to execution's share.
+7. **The receipt: 4δ.** Attestations take δ. One of the five executors that are asked about a late parcel is honest and proves that it ran,
+   which takes δ, and asking for the rest of the parcel takes 2δ.
