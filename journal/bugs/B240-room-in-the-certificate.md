@@ -16,7 +16,7 @@ After [B58](B58-hoarding-members.md) was fixed, `searched-one-machine.csv` on th
 
 ## Fix
 
-[Room is reserved](../../docs/bounded-wait.md#room-in-the-certificate) (`RoomReservations`). A member's lane earns bytes at a fixed rate, and a batch that it can pay for gets a place in one queue, which leaders serve first.
+[Room is reserved](../rules-of-the-bound.md#room-in-the-certificate) (`RoomReservations`). A member's lane earns bytes at a fixed rate, and a batch that it can pay for gets a place in one queue, which leaders serve first.
 A leader certifies a batch with the quorum that is cheapest once it is shared. A lane with more than eight batches waiting without a place gets no places, and little room beyond a third of the certificate.
 
 These were tried on the way, and left `searched-void-and-hoard.csv` at 4.3 to 7.1 s: ranking lanes by what they ask over how long they have waited, which scatters a tick's batches over several blocks, and places for lanes that flood.
