@@ -29,7 +29,7 @@ public record FinalitySurvey(
         SortedMap<NodeId, LastFinal> answers, @Nullable ChainSegment base) {
     /** Returns the answer that n - f executors with intact logs gave, if there is one. */
     public static Optional<LastFinal> agreedIn(Committee executors, SortedMap<NodeId, LastFinal> answers) {
-        List<LastFinal> intact = executors.nodes().stream()
+        List<LastFinal> intact = executors.seated().stream()
                 .flatMap(node -> Stream.ofNullable(answers.get(node)))
                 .filter(LastFinal::complete)
                 .map(end -> new LastFinal(0, end.height(), end.block(), true))
@@ -54,7 +54,7 @@ public record FinalitySurvey(
      */
     public List<NodeId> mayBeAhead(Committee executors) {
         long height = base == null ? 0 : base.last().height();
-        return executors.nodes().stream()
+        return executors.seated().stream()
                 .filter(node -> !answers.containsKey(node) || answers.get(node).height() > height)
                 .toList();
     }
@@ -68,7 +68,7 @@ public record FinalitySurvey(
                     "%d executors must have intact logs that end on the same block, or a saved block may be missed. %s"
                             .formatted(
                                     executors.liveQuorum(),
-                                    executors.nodes().stream()
+                                    executors.seated().stream()
                                             .map(this::describe)
                                             .collect(Collectors.joining(", "))));
         }

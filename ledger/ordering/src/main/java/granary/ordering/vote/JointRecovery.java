@@ -111,9 +111,9 @@ public final class JointRecovery {
 
     private static Optional<Plan> refusal(Committee orderers, List<Report> reports) {
         List<NodeId> reported = reports.stream().map(Report::node).sorted().toList();
-        if (!reported.equals(orderers.nodes())) {
+        if (!reported.equals(orderers.seated())) {
             return Optional.of(new Plan.Refused("it needs one report from each of the %d orderers, and has those of %s"
-                    .formatted(orderers.size(), reported)));
+                    .formatted(orderers.seated().size(), reported)));
         }
         long newestEpoch = Epoch.numberOfView(highestCertifiedView(reports));
         List<NodeId> behind = reports.stream()

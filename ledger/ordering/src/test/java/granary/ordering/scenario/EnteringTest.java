@@ -153,8 +153,21 @@ class EnteringTest {
     @Test
     void aJointRecoveryWorksInALaterEpoch() {
         var boundary = new Boundary(1);
-        SimWorld world = boundary.world;
         boundary.replacing(0).enact();
+
+        recoverTwoOfFour(boundary);
+    }
+
+    @Test
+    void aJointRecoveryNeedsNoReportFromAVacantSeat() {
+        var boundary = new Boundary(1, 5, _ -> {});
+        boundary.replacing().expel(NodeId.ordering(4)).enact();
+
+        recoverTwoOfFour(boundary);
+    }
+
+    private static void recoverTwoOfFour(Boundary boundary) {
+        SimWorld world = boundary.world;
         boundary.awaitEpoch(1);
         boundary.orderers().forEach(SimNode::crash);
         boundary.orderers().subList(0, 2).forEach(node -> node.replaceDisk(SimDisk.Copy.EMPTY));

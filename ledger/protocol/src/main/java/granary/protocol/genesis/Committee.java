@@ -83,6 +83,13 @@ public record Committee(Layer layer, List<Seat> seats) implements Encodable {
         return IntStream.range(0, size()).mapToObj(this::node).toList();
     }
 
+    /** The seats that are not vacant. */
+    public List<NodeId> seated() {
+        return nodes().stream()
+                .filter(node -> !seats.get(node.index()).isVacant())
+                .toList();
+    }
+
     public List<NodeId> nodesExcept(NodeId self) {
         return nodes().stream().filter(node -> !node.equals(self)).toList();
     }

@@ -86,8 +86,7 @@ public record Terms(
     /** The seats that are not vacant. */
     public List<NodeId> seated() {
         return committees().stream()
-                .flatMap(committee -> committee.nodes().stream())
-                .filter(node -> !seat(node).isVacant())
+                .flatMap(committee -> committee.seated().stream())
                 .toList();
     }
 

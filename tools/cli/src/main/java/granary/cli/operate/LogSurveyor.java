@@ -24,7 +24,7 @@ record LogSurveyor(OperatorClient operator, Verifier verifier) {
 
     /** It waits for logs that are taking later blocks from a peer. If no round finds a base, the last one shows why. */
     FinalitySurvey survey() throws InterruptedException {
-        Committee executors = verifier.genesis().execution();
+        Committee executors = verifier.epoch().execution();
         for (int round = 1; ; round++) {
             SortedMap<NodeId, LastFinal> answers = ask(executors);
             Optional<LastFinal> agreed = FinalitySurvey.agreedIn(executors, answers);
@@ -41,7 +41,7 @@ record LogSurveyor(OperatorClient operator, Verifier verifier) {
 
     private SortedMap<NodeId, LastFinal> ask(Committee executors) {
         var answers = new ConcurrentSkipListMap<NodeId, LastFinal>();
-        executors.nodes().stream()
+        executors.seated().stream()
                 .map(node -> operator.lastFinal(node, ANSWER_TIME)
                         .thenAccept(end -> answers.put(node, end))
                         .exceptionally(_ -> null))

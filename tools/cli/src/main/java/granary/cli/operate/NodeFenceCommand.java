@@ -5,7 +5,7 @@ import granary.cli.terminal.ExitCode;
 import granary.localnet.LocalNetwork;
 import granary.member.node.NodeConfig;
 import granary.ordering.OrderingNode;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -56,7 +56,7 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
             throw new SetupException("only orderers are fenced; the other layers notice an old disk by themselves");
         }
         StoppedNode stopped = locate();
-        Genesis network = stopped.epoch().genesis();
+        Epoch network = stopped.epoch();
         stopped.amend(OrderingNode.forceFence(network, node));
         common.print(
                 new TreeMap<>(Map.of("node", node.toString(), "fenced", true)),
@@ -68,7 +68,12 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
     private StoppedNode locate() {
         if (config != null) {
             NodeFiles files = NodeConfig.read(config).files();
-            return new StoppedNode(GenesisFile.read(files.genesisFile()), node, files.dataDir());
+            return new StoppedNode(
+                    files.directoryOf(GenesisFile.read(files.genesisFile()))
+                            .directory()
+                            .epoch(),
+                    node,
+                    files.dataDir());
         }
         if (genesis != null && data != null) {
             return new StoppedNode(GenesisFile.read(genesis), node, data);
@@ -80,7 +85,7 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
             if (!network.nodes().contains(node)) {
                 throw new SetupException("this network has no " + node);
             }
-            return new StoppedNode(network.genesis(), node, network.dataDir(node));
+            return new StoppedNode(network.epoch(), node, network.dataDir(node));
         }
     }
 }

@@ -112,7 +112,7 @@ final class NodeRecoveryCommands {
                 ChainSegment base = survey.base();
                 long height = base == null ? 0 : base.last().height();
                 FinalitySurveyFile.write(genesis, reports, survey, Instant.now(), out);
-                List<String> ahead = survey.mayBeAhead(genesis.execution()).stream()
+                List<String> ahead = survey.mayBeAhead(verifier.epoch().execution()).stream()
                         .map(NodeId::toString)
                         .toList();
                 String caution = ahead.isEmpty()

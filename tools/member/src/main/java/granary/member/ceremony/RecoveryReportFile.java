@@ -2,6 +2,7 @@ package granary.member.ceremony;
 
 import granary.ordering.vote.JointRecovery.Report;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.VoteMark.Stamp;
@@ -47,7 +48,8 @@ public final class RecoveryReportFile {
     static Report reportIn(Document document, Genesis genesis, Instant now) {
         MalformedException.require(
                 document.network().equals(genesis.network().toString()), "it is for another network");
-        MalformedException.require(genesis.ordering().has(document.orderer()), "it is no orderer's");
+        MalformedException.require(
+                document.orderer() >= 0 && document.orderer() < Committee.MAX_SIZE, "it is no orderer's");
         MalformedException.require(
                 Instant.ofEpochMilli(document.madeAtMillis()).isAfter(now.minus(LIFETIME)),
                 "it is over a day old. Its operator must make a new one");
