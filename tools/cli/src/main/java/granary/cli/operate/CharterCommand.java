@@ -21,6 +21,7 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Terms;
+import granary.runtime.DirectorySource;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -122,9 +123,13 @@ public final class CharterCommand extends BaseCommand {
 
         @Override
         public Integer call() {
-            Genesis genesis = GenesisFile.readAgreed(Objects.requireNonNullElseGet(
-                    genesisFile, () -> common.dir().resolve("genesis.json")));
-            AmendmentDraft draft = AmendmentDraft.read(file, genesis);
+            Path own = Objects.requireNonNullElseGet(
+                    genesisFile, () -> common.dir().resolve("genesis.json"));
+            Genesis genesis = GenesisFile.readAgreed(own);
+            AmendmentDraft draft = AmendmentDraft.read(file, genesis)
+                    .seenBy(DirectorySource.besideGenesis(genesis, own)
+                            .directory()
+                            .verifier());
             Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis());
             return refusal.isPresent() ? refused(common, refusal.get()) : take(draft);
         }

@@ -66,6 +66,11 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
         });
     }
 
+    /** Adds the handovers that the reader knows. A drafter who left some out could otherwise have an ended epoch's successor signed again. */
+    public AmendmentDraft seenBy(Verifier reader) {
+        return new AmendmentDraft(reader.after(verifier.handovers()).orThrow().value(), amendment, addresses);
+    }
+
     public void write(Path file) {
         PublicFiles.writeJson(
                 file,
