@@ -53,6 +53,7 @@ class AmendIT {
                             .asLong())
                     .isEqualTo(2);
 
+            aSuccessorsSettingsAreItsOwn(granary);
             itResumesThoughAnotherProgramHasANewcomersPort(ledger);
             granary.run("transfer --from 190 --to 191 --amount 7 --receipt ~/new.json")
                     .done();
@@ -94,6 +95,16 @@ class AmendIT {
             }
             assertThat(Files.exists(Path.of(was.get("data_dir").asString()))).isEqualTo(stays);
         });
+    }
+
+    private static void aSuccessorsSettingsAreItsOwn(Terminal granary) {
+        granary.offline("node stop execution:3").done();
+
+        JsonNode started = granary.offline("node start execution:3 --index off").done();
+
+        assertThat(Path.of(started.get("data_dir").asString()).resolveSibling("node.toml"))
+                .content()
+                .contains("index = \"off\"");
     }
 
     private static void itResumesThoughAnotherProgramHasANewcomersPort(OldLedger ledger) throws IOException {

@@ -279,7 +279,7 @@ public final class LocalNetwork implements AutoCloseable {
             throw new SetupException("set 'index' in " + roster.holderOf(node).config() + " instead");
         }
         var _ = networkFolder.exclusively(() -> {
-            networkFolder.configure(node, true, indexing);
+            roster.holderOf(node).configure(true, indexing);
             return indexing;
         });
     }
