@@ -104,7 +104,7 @@ public final class LocalAmendment {
                     roster.directory().verifier(),
                     TermsChange.of(seats, capacity),
                     List.copyOf(seeds.keySet()),
-                    overtakingDeadline());
+                    roster.directory().overtakingDeadline(deadlineMillis));
             Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis());
             if (refusal.isEmpty()) {
                 carryOut(signedByAll(draft), seeds);
@@ -152,16 +152,6 @@ public final class LocalAmendment {
         }
         awaitHandover(draft.charter(), newcomers);
         discard(roster.strays());
-    }
-
-    /** The amendment of an interrupted command may still be pending, and only a later deadline displaces it. */
-    private long overtakingDeadline() {
-        return Math.max(
-                deadlineMillis,
-                roster.directory()
-                        .amendment()
-                        .map(earlier -> earlier.charter().deadlineMillis() + 1)
-                        .orElse(0L));
     }
 
     /** A seat stays with the member that had it last. A new one goes to the next member, as at the founding. */

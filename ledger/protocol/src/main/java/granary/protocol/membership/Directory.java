@@ -100,6 +100,13 @@ public final class Directory {
         return Optional.ofNullable(amendment);
     }
 
+    /** Returns the earliest deadline, from the wanted one on, with which a new charter can become pending. */
+    public long overtakingDeadline(long wantedMillis) {
+        return amendment == null
+                ? wantedMillis
+                : Math.max(wantedMillis, amendment.charter().deadlineMillis() + 1);
+    }
+
     /** The seated nodes, the newcomers and the leavers, by their keys. */
     public Map<PublicKey, Peer> nodes() {
         return Collections.unmodifiableMap(nodes);

@@ -13,6 +13,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
+import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
 import java.nio.file.Files;
@@ -91,7 +92,11 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
             description = "The public key that signs a member's later charters.")
     Map<String, String> governanceKeys = new TreeMap<>();
 
-    @Option(names = "--days", paramLabel = "N", description = "After how long the charter lapses (default: 14).")
+    @Option(
+            names = "--days",
+            paramLabel = "N",
+            description =
+                    "After how long the charter lapses (default: 14). It always outlasts a pending one, which it could not overtake otherwise.")
     int days = 14;
 
     @Mixin
@@ -106,7 +111,8 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
             throw new SetupException(out + " exists already, and members may have signed it. Name another --out");
         }
         try (LedgerAccess ledger = directory.open(common)) {
-            Verifier verifier = DirectoryOptions.fetch(ledger).verifier();
+            Directory known = DirectoryOptions.fetch(ledger);
+            Verifier verifier = known.verifier();
             List<Newcomer> newcomers = newcomerFiles.stream()
                     .map(file -> Newcomer.read(file, verifier.epoch()))
                     .toList();
@@ -115,7 +121,7 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
                     verifier,
                     change(newcomers),
                     newcomers,
-                    nowMillis + Duration.ofDays(days).toMillis());
+                    known.overtakingDeadline(nowMillis + Duration.ofDays(days).toMillis()));
             Optional<AmendmentRefusal> refusal = draft.refusal(nowMillis);
             if (refusal.isPresent()) {
                 return CharterCommand.refused(common, refusal.get());

@@ -18,6 +18,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OpeningAccountsDigest;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
+import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
@@ -129,6 +130,20 @@ class AmendmentDraftTest {
         assertThat(AmendmentDraft.read(file, genesis("other")).refusal(0))
                 .map(AmendmentRefusal::reason)
                 .contains(AmendmentRefusal.Reason.OTHER_NETWORK);
+    }
+
+    @Test
+    void aNewDraftOutlastsThePendingAmendment() {
+        AmendmentDraft signed = withCapacity(3000);
+        for (String name : NAMES) {
+            signed = signed.signedWith(key(name));
+        }
+        Directory calm = Directory.of(signed.verifier());
+        Directory pending = calm.with(signed.amendment());
+
+        assertThat(calm.overtakingDeadline(5)).isEqualTo(5);
+        assertThat(pending.overtakingDeadline(5)).isEqualTo(DEADLINE_MILLIS + 1);
+        assertThat(pending.overtakingDeadline(DEADLINE_MILLIS + 9)).isEqualTo(DEADLINE_MILLIS + 9);
     }
 
     @ParameterizedTest
