@@ -61,6 +61,8 @@ public final class EpochCheck {
     private long confirmedMillis = LedgerClock.NEVER;
     private long nextAskMillis = LedgerClock.NEVER;
     private long wantedAfterMillis = ANY_TIME;
+    private long staleHeaderMillis = LedgerClock.NEVER;
+    private long staleSinceMillis;
     private int tries;
     private boolean confirming;
     private boolean repeating;
@@ -78,8 +80,20 @@ public final class EpochCheck {
 
     /** A call has been made. If its answer will bring no header, one is fetched meanwhile, so that the answer need not wait. */
     public void prepare() {
-        if (verifier.epoch().number() == Epoch.FIRST_EPOCH && !isYoungerThan(VALID_MILLIS / 2)) {
+        if (isYoungerThan(VALID_MILLIS / 2)) {
+            return;
+        }
+        if (verifier.epoch().number() == Epoch.FIRST_EPOCH) {
             askExecutors();
+        }
+        long nowMillis = host.clock().steadyMillis();
+        if (staleHeaderMillis != newestHeaderMillis()) {
+            staleHeaderMillis = newestHeaderMillis();
+            staleSinceMillis = nowMillis;
+        } else if (nowMillis - staleSinceMillis >= REPEAT_MILLIS) {
+            // No newer header has come, so the holders are asked too, before an answer has to wait a round trip for
+            // them.
+            askHolders();
         }
     }
 
@@ -181,7 +195,7 @@ public final class EpochCheck {
 
     /** The holders speak after they are asked, so the epoch outlasted every answer that was waiting by then. */
     private void askHolders() {
-        if (confirming || waiters.isEmpty()) {
+        if (confirming) {
             return;
         }
         confirming = true;
@@ -192,7 +206,9 @@ public final class EpochCheck {
             confirmedMillis = askedMillis;
             covered.forEach(this::release);
             releaseShown();
-            askHolders();
+            if (!waiters.isEmpty()) {
+                askHolders();
+            }
         });
     }
 
