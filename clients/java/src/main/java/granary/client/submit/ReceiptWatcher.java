@@ -1,6 +1,7 @@
 package granary.client.submit;
 
 import granary.client.peer.ExecutorSelector;
+import granary.client.peer.LedgerClock;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
@@ -146,10 +147,12 @@ public final class ReceiptWatcher {
                 Math.min(progress.firstSavedMillis, host.clock().steadyMillis());
         newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
         if (parcel.late && parcel.openCount() == 1) {
-            if (isKeptForReads(executor)) {
-                passOverFirstWatcher(progress, executor);
-            } else {
+            // A parcel that was stuck in the own lane was late through no fault of its first watcher.
+            boolean wasStuck = !parcel.byShortcut && parcel.handedMillis != LedgerClock.NEVER;
+            if (!isKeptForReads(executor)) {
                 executors.prefer(executor);
+            } else if (!wasStuck) {
+                passOverFirstWatcher(progress, executor);
             }
         }
     }
