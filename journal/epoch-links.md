@@ -39,6 +39,15 @@ one that is dialled by the signed address. A known node that answers in another'
 
 A faulty node could sign a new address without end, and make everybody sync a file each time. Each peer therefore takes one move of a key in 10 s.
 
+## On real processes
+
+One run each at 4/4/4 and 1,000 transfers a second, on a busy machine, so the times are rough. Neither history had a violation.
+
+| Run | Slowest transfer |
+|---|---|
+| Each whole layer replaced in turn, beside a kill, a pause and a wipe | 1.17 s |
+| Three quarters of every layer at once, with a liar in each until just before the boundary, over 40 ms links, at a load average near 190 | 3.12 s at the boundary, and 2.24 s away from it |
+
 ## Not done
 
 A node whose mark does not match makes no separate refresh of its directory before it asks for a fence. Peers in a later epoch drop its request

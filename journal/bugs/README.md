@@ -299,6 +299,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B850](B850-a-cache-from-another-copy.md) | A key cache from another copy of the ledger hid keys | fixed |
 | [B910](B910-a-seated-node-without-an-address.md) | A newcomer could take its seat with no address | fixed |
 | [B911](B911-reads-waited-for-the-holders.md) | Reads waited a round trip for the holders every 30 s | fixed |
+| [B912](B912-a-hider-was-asked-first-again.md) | An executor that hid results was asked first again | fixed |
 | [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 | [B820](B820-one-key-of-two-old-gateways.md) | A key that two gateways of 0.2.0 had used kept only one of its answers | fixed |
 | [B821](B821-up-gave-up-on-an-unanswered-payment.md) | `up` failed if 0.2.0 had been killed with a payment unanswered | fixed |
