@@ -16,11 +16,11 @@ public final class LatestVotes {
 
     /** The vote need not be verified, because only its voter will use it, and verifies it then. */
     public void note(Signed<Vote> vote) {
-        byVoter.computeIfAbsent(vote.signer(), _ -> new EnumMap<>(Choice.class))
-                .merge(
-                        vote.statement().choice(),
-                        vote,
-                        (old, _) -> vote.statement().view() > old.statement().view() ? vote : old);
+        Map<Choice, Signed<Vote>> latest = byVoter.computeIfAbsent(vote.signer(), _ -> new EnumMap<>(Choice.class));
+        Signed<Vote> old = latest.get(vote.statement().choice());
+        if (old == null || vote.statement().view() > old.statement().view()) {
+            latest.put(vote.statement().choice(), vote);
+        }
     }
 
     public static List<Signed<Vote>> in(VoteCertificate certificate) {

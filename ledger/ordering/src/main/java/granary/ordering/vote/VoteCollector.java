@@ -93,8 +93,10 @@ public final class VoteCollector {
         Ballots ballots = byView.computeIfAbsent(vote.view(), _ -> new Ballots());
         compare(NodeId.ordering(signed.signer()), signed);
         List<Signed<Vote>> earlier = ballots.byVoter.computeIfAbsent(signed.signer(), _ -> new ArrayList<>());
-        if (earlier.stream().anyMatch(other -> other.statement().choice() == vote.choice())) {
-            return false;
+        for (Signed<Vote> other : earlier) {
+            if (other.statement().choice() == vote.choice()) {
+                return false;
+            }
         }
         earlier.add(signed);
         Count count = ballots.counts.computeIfAbsent(vote, _ -> new Count());

@@ -7,6 +7,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata of a batch: its disperser, size, Merkle root and lifetime. The batch's id is the hash of the whole
@@ -84,6 +85,25 @@ public record BatchHeader(
     /** Block time decides this, and never a local clock, because storage deletes pieces by the same rule. */
     public boolean mayBeOrderedAt(long blockMillis) {
         return blockMillis >= cutMillis && blockMillis <= expiryMillis;
+    }
+
+    /** A record's own methods are slow until the optimising compiler has run, and an orderer compares each holder's copy. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof BatchHeader that
+                && root.equals(that.root)
+                && cutMillis == that.cutMillis
+                && expiryMillis == that.expiryMillis
+                && length == that.length
+                && work == that.work
+                && epoch == that.epoch
+                && disperser.equals(that.disperser);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * root.hashCode() + disperser.hashCode())
+                + Long.hashCode(31 * (31 * cutMillis + expiryMillis) + 1031L * length + work);
     }
 
     @Override

@@ -6,6 +6,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An orderer's Simplex vote in one view: to notarize a block, to finalize it, or to nullify the view. A vote to nullify
@@ -76,6 +77,17 @@ public record Vote(Choice choice, long view, Hash block) implements Signable {
     @Override
     public Kind statementKind() {
         return Kind.VOTE;
+    }
+
+    /** A record's own methods are slow until the optimising compiler has run, and an orderer compares every vote. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Vote that && choice == that.choice && view == that.view && block.equals(that.block);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * block.hashCode() + Long.hashCode(view)) + choice.tag;
     }
 
     @Override

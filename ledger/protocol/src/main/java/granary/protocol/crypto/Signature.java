@@ -6,6 +6,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /** The 64 bytes of an Ed25519 signature. */
 public record Signature(Bytes encoding) implements Encodable {
@@ -25,6 +26,17 @@ public record Signature(Bytes encoding) implements Encodable {
 
     public byte[] bytes() {
         return encoding.array();
+    }
+
+    /** A record's own methods are slow until the optimising compiler has run. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Signature that && encoding.equals(that.encoding);
+    }
+
+    @Override
+    public int hashCode() {
+        return encoding.hashCode();
     }
 
     @Override
