@@ -129,6 +129,7 @@ public final class AcknowledgementPool {
 
     private final long[] ignoredUntilMillis;
     private long nextNumber;
+    private List<Hash> lastIds = List.of();
 
     public AcknowledgementPool(Verifier verifier, Host host, FinalizedChain chain) {
         this.verifier = verifier;
@@ -152,18 +153,12 @@ public final class AcknowledgementPool {
             Entry known = entries.get(signed);
             named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis, nextNumber++));
         }
-        var part = new Part(
-                named.stream().map(entry -> entry.id).toList(), acknowledgement.holder(), acknowledgement.signature());
-        boolean isOfOneLane = named.size() <= StorageMessage.SignAlone.MAX_OF_LANE
-                && named.stream()
-                        .allMatch(entry -> entry.header()
-                                .disperser()
-                                .equals(named.getFirst().header().disperser()));
+        var part = new Part(idsOf(named), acknowledgement.holder(), acknowledgement.signature());
         boolean news = false;
         var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
             if (entry.holders.get(part.holder())) {
-                if (isOfOneLane) {
+                if (isOfOneLane(named)) {
                     entry.loneParts.putIfAbsent(part.holder(), part);
                 }
             } else if (takesPlace(entry, part.holder())) {
@@ -179,12 +174,35 @@ public final class AcknowledgementPool {
         return news;
     }
 
-    /** Returns whether the batch is new, or has just been vouched for. */
+    /** Most holders name the same batches in a tick. They then share one list, which is also quick to compare. */
+    private List<Hash> idsOf(List<Entry> named) {
+        var ids = new ArrayList<Hash>(named.size());
+        for (Entry entry : named) {
+            ids.add(entry.id);
+        }
+        if (!ids.equals(lastIds)) {
+            lastIds = List.copyOf(ids);
+        }
+        return lastIds;
+    }
+
+    private static boolean isOfOneLane(List<Entry> named) {
+        Principal lane = named.getFirst().header().disperser();
+        for (Entry entry : named) {
+            if (!entry.header().disperser().equals(lane)) {
+                return false;
+            }
+        }
+        return named.size() <= StorageMessage.SignAlone.MAX_OF_LANE;
+    }
+
+    /** Returns whether the batch is new, or has just been vouched for or certified. */
     private boolean join(Entry entry, Part part, long nowMillis) {
         entry.holders.set(part.holder());
         entry.parts.add(part);
         if (vouched.contains(entry)) {
-            return entry.parts.size() == 1;
+            return entry.parts.size() == 1
+                    || entry.parts.size() == epoch.storage().quorum();
         }
         unvouched[part.holder()]++;
         if (entry.parts.size() <= epoch.storage().faults()) {
@@ -233,6 +251,16 @@ public final class AcknowledgementPool {
     /** Returns the earliest time at which a batch that is not in the tip had more than f acknowledgements. */
     OptionalLong vouchedSince(Set<Hash> inTip) {
         return oldest(vouched, inTip).mapToLong(entry -> entry.vouchedMillis).findFirst();
+    }
+
+    /**
+     * Whether a quorum has acknowledged every waiting batch that more than f holders have, and all got that far after the
+     * given time. An older one was left out of a block, and more blocks would not shorten such a backlog.
+     */
+    boolean isCompleteSince(long steadyMillis, Set<Hash> inTip) {
+        return vouchedSince(inTip).orElse(Long.MIN_VALUE) > steadyMillis
+                && oldest(vouched, inTip)
+                        .allMatch(entry -> entry.parts.size() >= epoch.storage().quorum());
     }
 
     /**

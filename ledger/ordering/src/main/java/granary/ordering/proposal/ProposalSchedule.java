@@ -2,6 +2,7 @@ package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
 import granary.ordering.view.ViewState;
+import granary.protocol.chain.Block;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
@@ -10,6 +11,9 @@ import java.util.OptionalLong;
 /**
  * Decides when the next block is due: a tick after the last one while any batch waits, and otherwise after a second. A
  * voter never expects a block earlier than an honest leader proposes it, and uses no wall clock for that.
+ *
+ * <p>A leader proposes sooner once every waiting batch is certified. Such a block is early by its own timestamp. While no
+ * batch waits, the next is due that much later, up to half a tick, or it would often come just before its batches.
  */
 public final class ProposalSchedule {
     /** The time between blocks while no batch is waiting. */
@@ -37,11 +41,15 @@ public final class ProposalSchedule {
 
     private boolean lastBlockWasEmpty = true;
 
+    /** When the last block would have arrived if it had not been proposed early. */
+    private long onTimeMillis;
+
     public ProposalSchedule(Timing timing, Clock clock, AcknowledgementPool pool) {
         this.clock = clock;
         this.pool = pool;
         tickMillis = timing.tickMillis();
         lastBlockMillis = clock.steadyMillis();
+        onTimeMillis = lastBlockMillis;
         lastNotarizedMillis = lastBlockMillis;
         idleSinceMillis = lastBlockMillis;
     }
@@ -50,28 +58,56 @@ public final class ProposalSchedule {
         if (viewState.view > lastBlockView) {
             lastBlockView = viewState.view;
             lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
-            lastNotarizedMillis = Math.min(viewState.expectedMillis, clock.steadyMillis());
             idleSinceMillis = clock.steadyMillis();
-            lastBlockWasEmpty =
-                    viewState.proposal != null && viewState.proposal.block().isEmpty();
+            Block block = viewState.proposal == null ? null : viewState.proposal.block();
+            lastBlockWasEmpty = block != null && block.isEmpty();
+            long earlyMillis = block == null || lastBlockWasEmpty
+                    ? 0
+                    : Math.min(
+                            tickMillis / 2,
+                            TickPhase.PROPOSE.millisAhead(block.header().timeMillis(), tickMillis));
+            onTimeMillis = lastBlockMillis + earlyMillis;
+            lastNotarizedMillis = Math.min(viewState.expectedMillis, clock.steadyMillis());
         }
     }
 
-    /**
-     * Returns when this node's own block is due. One acknowledgement is enough, because voters may have heard from f
-     * other holders that told the leader nothing. A block with batches is always followed promptly by another, in case
-     * some voter lacks its finalization.
-     */
+    /** Returns when this node's own block is due. Honest leaders that propose early still leave half a tick between blocks. */
     public long dueFromUs(Ancestry.Known tip) {
-        OptionalLong sinceMillis = lastBlockWasEmpty && tip.batches().isEmpty()
-                ? pool.namedSince(tip.batches())
-                : OptionalLong.of(lastBlockMillis);
-        return sinceMillis.isEmpty()
-                ? lastBlockMillis + IDLE_MILLIS
-                : Math.min(
-                        lastBlockMillis + IDLE_MILLIS,
-                        TickPhase.PROPOSE.nextAfter(
-                                Math.max(lastBlockMillis, sinceMillis.getAsLong()), tickMillis, clock));
+        long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));
+        return pool.isCompleteSince(lastBlockMillis, tip.batches())
+                ? Math.min(dueMillis, lastBlockMillis + tickMillis / 2)
+                : dueMillis;
+    }
+
+    /**
+     * One acknowledgement is enough for a deadline, because voters may have heard from f other holders that told the
+     * leader nothing. A block with batches is always followed promptly by another, in case some voter lacks its
+     * finalization.
+     */
+    private long deadline(Ancestry.Known tip) {
+        OptionalLong namedMillis = pool.namedSince(tip.batches());
+        if (lastBlockWasEmpty && tip.batches().isEmpty()) {
+            return phaseAfter(lastBlockMillis, namedMillis);
+        }
+        return Math.min(
+                Math.min(onTimeMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis)),
+                phaseAfter(
+                        onTimeMillis,
+                        onTimeMillis > lastBlockMillis
+                                ? pool.vouchedSince(tip.batches())
+                                : OptionalLong.of(lastBlockMillis)));
+    }
+
+    private long tickAfter(long blockMillis, OptionalLong waitingSinceMillis) {
+        return waitingSinceMillis.isEmpty()
+                ? ViewState.NEVER
+                : Math.max(blockMillis, waitingSinceMillis.getAsLong()) + tickMillis;
+    }
+
+    private long phaseAfter(long blockMillis, OptionalLong waitingSinceMillis) {
+        return waitingSinceMillis.isEmpty()
+                ? ViewState.NEVER
+                : TickPhase.PROPOSE.nextAfter(Math.max(blockMillis, waitingSinceMillis.getAsLong()), tickMillis, clock);
     }
 
     /** Whether this node knows of no reason to propose before the idle second is over. */
@@ -82,18 +118,16 @@ public final class ProposalSchedule {
     }
 
     /**
-     * Returns when another leader's block is due. Batches in a notarized block that is not final count as waiting,
-     * because they need a descendant.
+     * Returns when another leader's block is due. Batches in a notarized block that is not final need a descendant, which
+     * may come half a tick later if that block was early.
      */
     public long dueFromPeer(Ancestry tip) {
-        OptionalLong sinceMillis =
-                tip instanceof Ancestry.Known known && known.batches().isEmpty()
-                        ? pool.vouchedSince(known.batches())
-                        : OptionalLong.of(lastNotarizedMillis);
-        return sinceMillis.isEmpty()
-                ? idleSinceMillis + IDLE_MILLIS
-                : Math.min(
-                        idleSinceMillis + IDLE_MILLIS,
-                        Math.max(lastNotarizedMillis, sinceMillis.getAsLong()) + tickMillis);
+        long descendantMillis = lastNotarizedMillis + tickMillis + (onTimeMillis - lastBlockMillis);
+        long dueMillis = tip instanceof Ancestry.Known known
+                ? Math.min(
+                        known.batches().isEmpty() ? ViewState.NEVER : descendantMillis,
+                        tickAfter(lastNotarizedMillis, pool.vouchedSince(known.batches())))
+                : lastNotarizedMillis + tickMillis;
+        return Math.min(idleSinceMillis + IDLE_MILLIS, dueMillis);
     }
 }

@@ -6,6 +6,8 @@ import granary.protocol.port.Clock;
  * Schedules batching, acknowledging and proposing at fixed offsets within each tick, the protocol's period on the wall
  * clock. When clocks agree, one step's messages arrive just before the next, so a transfer waits for one tick and not
  * for three, and a tick's batches share one sync at each holder and one block. A wrong clock costs only that alignment.
+ *
+ * <p>The offsets for acknowledging and proposing are deadlines. Each step is taken sooner once its input is complete.
  */
 public enum TickPhase {
     CUT(0),
@@ -28,9 +30,19 @@ public enum TickPhase {
         return fromMillis + Math.floorMod(tickMillis * percent / 100 - wallMillis, tickMillis);
     }
 
+    /** Numbers the ticks, each of which ends with this step. */
+    public long tickAt(long wallMillis, long tickMillis) {
+        return Math.floorDiv(wallMillis - tickMillis * percent / 100, tickMillis);
+    }
+
+    /** Returns how long before this step of its tick the time lies, or zero if the step has passed. */
+    public long millisAhead(long wallMillis, long tickMillis) {
+        return Math.max(0, tickMillis * percent / 100 - Math.floorMod(wallMillis, tickMillis));
+    }
+
     /** Runs the event when this step next comes. */
-    public void schedule(long tickMillis, Clock clock, Runnable event) {
+    public Clock.Timer schedule(long tickMillis, Clock clock, Runnable event) {
         long nowMillis = clock.steadyMillis();
-        clock.after(nextAfter(nowMillis, tickMillis, clock) - nowMillis, event);
+        return clock.after(nextAfter(nowMillis, tickMillis, clock) - nowMillis, event);
     }
 }

@@ -13,6 +13,7 @@ import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Network;
 import granary.protocol.port.NodeIdentity;
@@ -31,6 +32,7 @@ import java.util.List;
 /**
  * Receives pieces from dispersers and stores them. Once a tick it checks their headers' signatures together, syncs them
  * in one write, and only then has them acknowledged: that signature is a promise to serve each piece after any crash.
+ * It does so when the last of the {@link ExpectedLanes} has sent its piece, and at the tick's deadline for any others.
  */
 public final class PieceReceiver {
     /**
@@ -50,6 +52,8 @@ public final class PieceReceiver {
     private final PieceCache cache;
     private final Acknowledger acknowledger;
     private final List<Arrival> arrivals = new ArrayList<>();
+    private final ExpectedLanes expectedLanes = new ExpectedLanes();
+    private Clock.Timer deadline = Clock.Timer.NONE;
 
     public PieceReceiver(
             NodeIdentity identity,
@@ -95,12 +99,18 @@ public final class PieceReceiver {
     }
 
     private void take(Peer sender, BatchKey key, Store store) {
+        long tickMillis = identity.epoch().timing().tickMillis();
         if (arrivals.isEmpty()) {
-            TickPhase.ACKNOWLEDGE.schedule(identity.epoch().timing().tickMillis(), host.clock(), this::onTick);
+            deadline = TickPhase.ACKNOWLEDGE.schedule(tickMillis, host.clock(), this::onTick);
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
         arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
+        long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
+        if (expectedLanes.completes(header.disperser(), tick)) {
+            deadline.cancel();
+            onTick();
+        }
     }
 
     private boolean isToBeForwarded(Store store) {

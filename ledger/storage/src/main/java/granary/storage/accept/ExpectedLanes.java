@@ -1,0 +1,32 @@
+package granary.storage.accept;
+
+import granary.protocol.genesis.Principal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Guesses which lanes will send a piece in a tick, so that a holder need not wait for the tick's deadline once they all
+ * have. A member's own lane cuts in every second tick, so odd and even ticks are remembered apart. A wrong guess costs
+ * either the wait for the deadline, or one more sync and acknowledgement in that tick.
+ */
+final class ExpectedLanes {
+    /** A holder waits for a lane's piece, until the tick's deadline, if the lane sent one within this many ticks. */
+    private static final int REMEMBERED_TICKS = 8;
+
+    private final List<Map<Principal, Long>> lastTicksByParity = List.of(new HashMap<>(), new HashMap<>());
+    private long currentTick = Long.MIN_VALUE;
+    private int awaited;
+
+    /** Notes a lane's piece, and returns whether it is the last that was expected. That happens at most once in a tick. */
+    boolean completes(Principal lane, long tick) {
+        Map<Principal, Long> lastTicks = lastTicksByParity.get(Math.floorMod(tick, 2));
+        if (tick != currentTick) {
+            currentTick = tick;
+            lastTicks.values().removeIf(last -> last >= tick || last < tick - REMEMBERED_TICKS);
+            awaited = lastTicks.size();
+        }
+        Long last = lastTicks.put(lane, tick);
+        return last != null && last != tick && --awaited == 0;
+    }
+}
