@@ -254,13 +254,18 @@ public final class AcknowledgementPool {
     }
 
     /**
-     * Whether a quorum has acknowledged every waiting batch that more than f holders have, and all got that far after the
-     * given time. An older one was left out of a block, and more blocks would not shorten such a backlog.
+     * Whether a quorum has acknowledged every waiting batch that more than f holders have, and one of those is newer than
+     * the given time.
      */
-    boolean isCompleteSince(long steadyMillis, Set<Hash> inTip) {
-        return vouchedSince(inTip).orElse(Long.MIN_VALUE) > steadyMillis
-                && oldest(vouched, inTip)
-                        .allMatch(entry -> entry.parts.size() >= epoch.storage().quorum());
+    boolean hasCompletedSince(long steadyMillis, Set<Hash> inTip) {
+        return oldest(vouched, inTip)
+                        .allMatch(entry -> entry.parts.size() >= epoch.storage().quorum())
+                && oldest(vouched, inTip).anyMatch(entry -> entry.vouchedMillis >= steadyMillis);
+    }
+
+    /** Whether any of the batches had been acknowledged here by that time. */
+    boolean knewAnyOf(List<SignedHeader> batches, long steadyMillis) {
+        return batches.stream().map(entries::get).anyMatch(entry -> entry != null && entry.namedMillis <= steadyMillis);
     }
 
     /**

@@ -3,6 +3,7 @@ package granary.ordering.proposal;
 import granary.ordering.chain.Ancestry;
 import granary.ordering.view.ViewState;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
@@ -18,6 +19,12 @@ import java.util.OptionalLong;
 public final class ProposalSchedule {
     /** The time between blocks while no batch is waiting. */
     private static final long IDLE_MILLIS = 1000;
+
+    /**
+     * After so many blocks in a row have carried a batch that just missed the block before, leaders return to the tick's
+     * phase. That takes one more block, since a waiting batch lets none come later than a tick after the last.
+     */
+    private static final int LAGGING_BLOCKS = 3;
 
     private final Clock clock;
     private final long tickMillis;
@@ -41,15 +48,16 @@ public final class ProposalSchedule {
 
     private boolean lastBlockWasEmpty = true;
 
-    /** When the last block would have arrived if it had not been proposed early. */
-    private long onTimeMillis;
+    /** How early in its tick the last block was proposed, up to half a tick. */
+    private long earlyMillis;
+
+    private long laggingInARow;
 
     public ProposalSchedule(Timing timing, Clock clock, AcknowledgementPool pool) {
         this.clock = clock;
         this.pool = pool;
         tickMillis = timing.tickMillis();
         lastBlockMillis = clock.steadyMillis();
-        onTimeMillis = lastBlockMillis;
         lastNotarizedMillis = lastBlockMillis;
         idleSinceMillis = lastBlockMillis;
     }
@@ -57,26 +65,37 @@ public final class ProposalSchedule {
     public void onNotarized(ViewState viewState) {
         if (viewState.view > lastBlockView) {
             lastBlockView = viewState.view;
-            lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
-            idleSinceMillis = clock.steadyMillis();
             Block block = viewState.proposal == null ? null : viewState.proposal.block();
             lastBlockWasEmpty = block != null && block.isEmpty();
-            long earlyMillis = block == null || lastBlockWasEmpty
-                    ? 0
-                    : Math.min(
-                            tickMillis / 2,
-                            TickPhase.PROPOSE.millisAhead(block.header().timeMillis(), tickMillis));
-            onTimeMillis = lastBlockMillis + earlyMillis;
+            boolean lags = block != null && pool.knewAnyOf(block.certificate().batches(), lastBlockMillis);
+            laggingInARow = lags ? laggingInARow + 1 : 0;
+            earlyMillis = block == null ? 0 : earlyMillisOf(block);
+            lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
             lastNotarizedMillis = Math.min(viewState.expectedMillis, clock.steadyMillis());
+            idleSinceMillis = clock.steadyMillis();
         }
     }
 
-    /** Returns when this node's own block is due. Honest leaders that propose early still leave half a tick between blocks. */
+    /** A block that follows a failed view is late for the tick before, and not early for its own. */
+    private long earlyMillisOf(Block block) {
+        BlockHeader header = block.header();
+        return block.isEmpty() || header.parentView() != header.view() - 1 || laggingInARow >= LAGGING_BLOCKS
+                ? 0
+                : Math.min(tickMillis / 2, TickPhase.PROPOSE.millisAhead(header.timeMillis(), tickMillis));
+    }
+
+    /** Returns when this node's own block is due. */
     public long dueFromUs(Ancestry.Known tip) {
         long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));
-        return pool.isCompleteSince(lastBlockMillis, tip.batches())
-                ? Math.min(dueMillis, lastBlockMillis + tickMillis / 2)
+        long tickStartMillis = nextTickMillis();
+        return laggingInARow < LAGGING_BLOCKS && pool.hasCompletedSince(tickStartMillis, tip.batches())
+                ? Math.min(dueMillis, tickStartMillis)
                 : dueMillis;
+    }
+
+    /** Returns the start of the tick after the last block's. A block that was not early may arrive just after that. */
+    private long nextTickMillis() {
+        return TickPhase.CUT.nextAfter(lastBlockMillis - (earlyMillis == 0 ? tickMillis / 4 : 0), tickMillis, clock);
     }
 
     /**
@@ -87,27 +106,23 @@ public final class ProposalSchedule {
     private long deadline(Ancestry.Known tip) {
         OptionalLong namedMillis = pool.namedSince(tip.batches());
         if (lastBlockWasEmpty && tip.batches().isEmpty()) {
-            return phaseAfter(lastBlockMillis, namedMillis);
+            return namedMillis.isEmpty()
+                    ? ViewState.NEVER
+                    : TickPhase.PROPOSE.nextAfter(
+                            Math.max(lastBlockMillis, namedMillis.getAsLong()), tickMillis, clock);
+        }
+        if (earlyMillis == 0) {
+            return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
         }
         return Math.min(
-                Math.min(onTimeMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis)),
-                phaseAfter(
-                        onTimeMillis,
-                        onTimeMillis > lastBlockMillis
-                                ? pool.vouchedSince(tip.batches())
-                                : OptionalLong.of(lastBlockMillis)));
+                Math.min(lastBlockMillis + earlyMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis)),
+                TickPhase.PROPOSE.nextAfter(nextTickMillis(), tickMillis, clock));
     }
 
     private long tickAfter(long blockMillis, OptionalLong waitingSinceMillis) {
         return waitingSinceMillis.isEmpty()
                 ? ViewState.NEVER
                 : Math.max(blockMillis, waitingSinceMillis.getAsLong()) + tickMillis;
-    }
-
-    private long phaseAfter(long blockMillis, OptionalLong waitingSinceMillis) {
-        return waitingSinceMillis.isEmpty()
-                ? ViewState.NEVER
-                : TickPhase.PROPOSE.nextAfter(Math.max(blockMillis, waitingSinceMillis.getAsLong()), tickMillis, clock);
     }
 
     /** Whether this node knows of no reason to propose before the idle second is over. */
@@ -122,7 +137,7 @@ public final class ProposalSchedule {
      * may come half a tick later if that block was early.
      */
     public long dueFromPeer(Ancestry tip) {
-        long descendantMillis = lastNotarizedMillis + tickMillis + (onTimeMillis - lastBlockMillis);
+        long descendantMillis = lastNotarizedMillis + tickMillis + earlyMillis;
         long dueMillis = tip instanceof Ancestry.Known known
                 ? Math.min(
                         known.batches().isEmpty() ? ViewState.NEVER : descendantMillis,
