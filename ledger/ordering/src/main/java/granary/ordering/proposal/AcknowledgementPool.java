@@ -77,6 +77,9 @@ public final class AcknowledgementPool {
         private final ExpiryKey key;
         private final BitSet holders = new BitSet();
 
+        /** Whether a quorum has signed one and the same list with this batch. Liars cannot have padded or split that list. */
+        private boolean agreed;
+
         /** When more than f holders had acknowledged the batch. One of them is honest, and has told every leader. */
         long vouchedMillis = ViewState.NEVER;
 
@@ -98,6 +101,18 @@ public final class AcknowledgementPool {
             return loneParts.isEmpty()
                     ? parts
                     : Stream.concat(parts.stream(), loneParts.values().stream()).toList();
+        }
+
+        private boolean becomesAgreedBy(Part latest, int quorum) {
+            if (agreed || parts.size() < quorum) {
+                return false;
+            }
+            int alike = 0;
+            for (Part part : parts) {
+                alike += part.ids().equals(latest.ids()) ? 1 : 0;
+            }
+            agreed = alike >= quorum;
+            return agreed;
         }
 
         boolean hasPlace() {
@@ -196,13 +211,12 @@ public final class AcknowledgementPool {
         return named.size() <= StorageMessage.SignAlone.MAX_OF_LANE;
     }
 
-    /** Returns whether the batch is new, or has just been vouched for or certified. */
+    /** Returns whether the batch is new, or has just been vouched for or agreed on. */
     private boolean join(Entry entry, Part part, long nowMillis) {
         entry.holders.set(part.holder());
         entry.parts.add(part);
         if (vouched.contains(entry)) {
-            return entry.parts.size() == 1
-                    || entry.parts.size() == epoch.storage().quorum();
+            return entry.becomesAgreedBy(part, epoch.storage().quorum()) || entry.parts.size() == 1;
         }
         unvouched[part.holder()]++;
         if (entry.parts.size() <= epoch.storage().faults()) {
@@ -254,12 +268,11 @@ public final class AcknowledgementPool {
     }
 
     /**
-     * Whether a quorum has acknowledged every waiting batch that more than f holders have, and one of those is newer than
+     * Whether a quorum agrees on every waiting batch that more than f holders have acknowledged, and one of those is newer than
      * the given time.
      */
     boolean hasCompletedSince(long steadyMillis, Set<Hash> inTip) {
-        return oldest(vouched, inTip)
-                        .allMatch(entry -> entry.parts.size() >= epoch.storage().quorum())
+        return oldest(vouched, inTip).allMatch(entry -> entry.agreed)
                 && oldest(vouched, inTip).anyMatch(entry -> entry.vouchedMillis >= steadyMillis);
     }
 
@@ -309,6 +322,7 @@ public final class AcknowledgementPool {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);
+                entry.agreed = false;
                 entry.loneParts.remove(holder);
                 givePlaceBack(entry, holder);
                 if (entry.parts.isEmpty()) {

@@ -114,8 +114,11 @@ public final class ProposalSchedule {
         if (earlyMillis == 0) {
             return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
         }
+        // Voters allow a waiting batch a tick, of which a tenth is left for this node's sync.
+        long forWaitingMillis =
+                Math.max(lastBlockMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis) - tickMillis / 10);
         return Math.min(
-                Math.min(lastBlockMillis + earlyMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis)),
+                Math.min(lastBlockMillis + earlyMillis + tickMillis, forWaitingMillis),
                 TickPhase.PROPOSE.nextAfter(nextTickMillis(), tickMillis, clock));
     }
 
