@@ -276,9 +276,13 @@ public final class AcknowledgementPool {
                 && oldest(vouched, inTip).anyMatch(entry -> entry.vouchedMillis >= steadyMillis);
     }
 
-    /** Whether any of the batches had been acknowledged here by that time. */
-    boolean knewAnyOf(List<SignedHeader> batches, long steadyMillis) {
-        return batches.stream().map(entries::get).anyMatch(entry -> entry != null && entry.namedMillis <= steadyMillis);
+    /** Whether most of the batches had been acknowledged here by that time. */
+    boolean knewMostOf(List<SignedHeader> batches, long steadyMillis) {
+        long known = batches.stream()
+                .map(entries::get)
+                .filter(entry -> entry != null && entry.namedMillis <= steadyMillis)
+                .count();
+        return 2 * known > batches.size();
     }
 
     /**

@@ -21,7 +21,7 @@ public final class ProposalSchedule {
     private static final long IDLE_MILLIS = 1000;
 
     /**
-     * After so many blocks in a row have carried a batch that just missed the block before, leaders return to the tick's
+     * After so many blocks in a row have carried mostly batches that missed the block before, leaders return to the tick's
      * phase. That takes one more block, since a waiting batch lets none come later than a tick after the last.
      */
     private static final int LAGGING_BLOCKS = 3;
@@ -67,7 +67,7 @@ public final class ProposalSchedule {
             lastBlockView = viewState.view;
             Block block = viewState.proposal == null ? null : viewState.proposal.block();
             lastBlockWasEmpty = block != null && block.isEmpty();
-            boolean lags = block != null && pool.knewAnyOf(block.certificate().batches(), lastBlockMillis);
+            boolean lags = block != null && pool.knewMostOf(block.certificate().batches(), lastBlockMillis);
             laggingInARow = lags ? laggingInARow + 1 : 0;
             earlyMillis = block == null ? 0 : earlyMillisOf(block);
             lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
@@ -87,10 +87,15 @@ public final class ProposalSchedule {
     /** Returns when this node's own block is due. */
     public long dueFromUs(Ancestry.Known tip) {
         long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));
-        long tickStartMillis = nextTickMillis();
-        return laggingInARow < LAGGING_BLOCKS && pool.hasCompletedSince(tickStartMillis, tip.batches())
-                ? Math.min(dueMillis, tickStartMillis)
-                : dueMillis;
+        return mayProposeEarly(tip) ? Math.min(dueMillis, lastBlockMillis + tickMillis / 2) : dueMillis;
+    }
+
+    /** A backlog, or a parent whose batches are not final, shows that the tick's phases are not what holds ordering up. */
+    private boolean mayProposeEarly(Ancestry.Known tip) {
+        return laggingInARow < LAGGING_BLOCKS
+                && tip.batches().isEmpty()
+                && pool.vouchedSince(tip.batches()).orElse(Long.MIN_VALUE) > lastBlockMillis - tickMillis / 2
+                && pool.hasCompletedSince(nextTickMillis(), tip.batches());
     }
 
     /** Returns the start of the tick after the last block's. A block that was not early may arrive just after that. */
