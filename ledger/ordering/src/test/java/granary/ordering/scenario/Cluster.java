@@ -33,8 +33,10 @@ import granary.testbed.sim.Violation;
 import granary.testbed.sim.check.OrderingCheckers;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Real orderers, with puppets for storage and execution, a follower of the chain, and the checkers of ordering. */
@@ -50,6 +52,7 @@ final class Cluster {
     private final Map<Hash, Long> offeredMillis = new HashMap<>();
     private final Map<Hash, Long> orderedMillis = new HashMap<>();
     private final List<ChainSegment> segments = new ArrayList<>();
+    private final Set<SignedHeader> everOffered = new LinkedHashSet<>();
     private boolean loaded;
     private long executedHeightLimit = Long.MAX_VALUE;
 
@@ -145,11 +148,20 @@ final class Cluster {
 
     /** Just a quorum of holders acknowledge it. They are the first in the committee, so the last f are free to lie. */
     SignedHeader offer(SignedHeader batch, List<NodeId> to) {
+        everOffered.add(batch);
         offeredMillis.putIfAbsent(batch.header().id(), world.elapsedMillis());
         for (int holder = 0; holder < world.genesis().storage().quorum(); holder++) {
             holder(holder).sendToAll(to, batches.acknowledged(holder, List.of(batch)));
         }
         return batch;
+    }
+
+    /** Repeats the progress and the outstanding acknowledgements, as real nodes do for an orderer that has connected. */
+    void remind(SimNode orderer) {
+        reportProgress();
+        List.copyOf(everOffered).stream()
+                .filter(batch -> !isOrdered(batch))
+                .forEach(batch -> offer(batch, List.of(orderer.id())));
     }
 
     /** Runs the action now, and again at this interval for ever. */

@@ -112,6 +112,7 @@ class ReservationTest {
             cluster.orderer(0).start();
         }
         cluster.awaitReady(cluster.orderers());
+        cluster.remind(cluster.orderer(0));
         cluster.orderer(1).crash();
         int height = cluster.chain().size();
         cluster.world.runFor(2000);
