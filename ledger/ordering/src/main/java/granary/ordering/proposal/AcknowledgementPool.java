@@ -269,11 +269,12 @@ public final class AcknowledgementPool {
 
     /**
      * Whether a quorum agrees on every waiting batch that more than f holders have acknowledged, and one of those is newer than
-     * the given time.
+     * the given time. A batch that fewer holders have acknowledged is waited for only if it is that new.
      */
     boolean hasCompletedSince(long steadyMillis, Set<Hash> inTip) {
         return oldest(vouched, inTip).allMatch(entry -> entry.agreed)
-                && oldest(vouched, inTip).anyMatch(entry -> entry.vouchedMillis >= steadyMillis);
+                && oldest(vouched, inTip).anyMatch(entry -> entry.vouchedMillis >= steadyMillis)
+                && oldest(entries.values(), inTip).allMatch(entry -> entry.agreed || entry.namedMillis < steadyMillis);
     }
 
     /** Whether most of the batches had been acknowledged here by that time. */

@@ -1,6 +1,6 @@
 package granary.storage.accept;
 
-import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.Peer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,19 +14,19 @@ final class ExpectedLanes {
     /** A holder waits for a lane's piece, until the tick's deadline, if the lane sent one within this many ticks. */
     private static final int REMEMBERED_TICKS = 8;
 
-    private final List<Map<Principal, Long>> lastTicksByParity = List.of(new HashMap<>(), new HashMap<>());
+    private final List<Map<Peer, Long>> lastTicksByParity = List.of(new HashMap<>(), new HashMap<>());
     private long currentTick = Long.MIN_VALUE;
     private int awaited;
 
-    /** Notes a lane's piece, and returns whether it is the last that was expected. That happens at most once in a tick. */
-    boolean completes(Principal lane, long tick) {
-        Map<Principal, Long> lastTicks = lastTicksByParity.get(Math.floorMod(tick, 2));
+    /** Returns whether this piece is the tick's last expected one. Each process that shares a lane is expected. */
+    boolean completes(Peer sender, long tick) {
+        Map<Peer, Long> lastTicks = lastTicksByParity.get(Math.floorMod(tick, 2));
         if (tick != currentTick) {
             currentTick = tick;
             lastTicks.values().removeIf(last -> last >= tick || last < tick - REMEMBERED_TICKS);
             awaited = lastTicks.size();
         }
-        Long last = lastTicks.put(lane, tick);
+        Long last = lastTicks.put(sender, tick);
         return last != null && last != tick && --awaited == 0;
     }
 }

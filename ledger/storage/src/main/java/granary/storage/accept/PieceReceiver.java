@@ -2,6 +2,7 @@ package granary.storage.accept;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.ClientId;
@@ -28,6 +29,8 @@ import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Receives pieces from dispersers and stores them. Once a tick it checks their headers' signatures together, syncs them
@@ -69,6 +72,7 @@ public final class PieceReceiver {
         this.cache = cache;
         this.acknowledger = acknowledger;
         admission = new PieceAdmission(identity, pieceStore, quotas);
+        pieceStore.beforeFollowing(this::keepIfOrdered);
     }
 
     public void onPiece(Peer sender, Store store) {
@@ -107,7 +111,21 @@ public final class PieceReceiver {
         quotas.charge(key, header);
         arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
         long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
-        if (expectedLanes.completes(header.disperser(), tick)) {
+        if (expectedLanes.completes(sender, tick)) {
+            deadline.cancel();
+            onTick();
+        }
+    }
+
+    /** Quicker holders can get a batch ordered before this one's deadline. Its piece would then have to be rebuilt. */
+    private void keepIfOrdered(ChainSegment segment) {
+        if (arrivals.isEmpty()) {
+            return;
+        }
+        Set<BatchHeader> waiting = arrivals.stream()
+                .map(arrival -> arrival.store().signedHeader().header())
+                .collect(Collectors.toSet());
+        if (segment.blocks().stream().flatMap(block -> block.batches().stream()).anyMatch(waiting::contains)) {
             deadline.cancel();
             onTick();
         }

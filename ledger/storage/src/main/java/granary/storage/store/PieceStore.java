@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +83,7 @@ public final class PieceStore {
     private final PieceIndex index;
     private BlockHeader followed;
     private CutHorizon horizon;
+    private Consumer<ChainSegment> beforeFollowing = _ -> {};
 
     public PieceStore(Epoch epoch, Disk disk) {
         this.epoch = epoch;
@@ -109,6 +111,11 @@ public final class PieceStore {
     /** The latest cut time that this node accepts. See {@link CutHorizon}. */
     public long horizonMillis() {
         return horizon.millisAt(followed);
+    }
+
+    /** Tells the one who has accepted pieces of each segment, while it can still {@link #put} those that the segment names. */
+    public void beforeFollowing(Consumer<ChainSegment> receiver) {
+        beforeFollowing = receiver;
     }
 
     public PieceIndex index() {
@@ -169,6 +176,7 @@ public final class PieceStore {
         if (!segment.blocks().getFirst().header().follows(followed)) {
             throw new IllegalStateException("a gap in the chain after height " + followed.height());
         }
+        beforeFollowing.accept(segment);
         advanceThrough(segment, writes);
         var lacking = new ArrayList<Lacking>();
         for (Block block : segment.blocks()) {

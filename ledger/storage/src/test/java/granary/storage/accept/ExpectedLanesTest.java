@@ -2,7 +2,7 @@ package granary.storage.accept;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.ClientId;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,7 @@ class ExpectedLanesTest {
 
     private List<Boolean> arrive(long tick, int... members) {
         return IntStream.of(members)
-                .mapToObj(member -> expected.completes(new MemberId(member), tick))
+                .mapToObj(member -> expected.completes(new ClientId(member, 1), tick))
                 .toList();
     }
 }
