@@ -1230,3 +1230,8 @@ the generator now draws that lie six times as often, but not for the workloads o
 it would have allowed no more places. It is gone. `callersThatFillEveryClassWithTheLargestBodiesHoldLessThanHalfTheHeap`, which is unchanged, checks the bound that is enforced.
 `GatewayTest.aFullLaneSaysSoAndHoldsUpNoOther` pads its nine bulks, so that they stay in the class that gives a caller eight places.
 The flood of connections in `scripts/gateway-crowd` doubled to 12,000 along with the limit, which it would otherwise no longer exceed.
+
+## Early proposals
+
+`ReservationTest.restartedOrWipedOrdererCarriesTheQuorumWhileTheBucketsAreEmpty` now has its puppets repeat their acknowledgements and progress to the restarted orderer, as real holders and executors do.
+Without that the orderer led with an empty pool and the spare filled up, which failed four of the seeds 1 to 10 before any proposal was early. Its seed, load, timing and assertions are unchanged.
