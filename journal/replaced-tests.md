@@ -1239,3 +1239,7 @@ No second reader has checked these yet.
 |---|---|
 | `InboundPolicyTest` | It is `LinkRuleTest`, in `protocol`, with the same two cases. The first also tries an outsider |
 | `BadProposalTest.twoProposalsEndTheViewAndAreKept…` | A member asks for the evidence, where an orderer did. No real link ever carried that answer to an orderer |
+## Early proposals
+
+`ReservationTest.restartedOrWipedOrdererCarriesTheQuorumWhileTheBucketsAreEmpty` now has its puppets repeat their acknowledgements and progress to the restarted orderer, as real holders and executors do.
+Without that the orderer led with an empty pool and the spare filled up, which failed four of the seeds 1 to 10 before any proposal was early. Its seed, load, timing and assertions are unchanged.

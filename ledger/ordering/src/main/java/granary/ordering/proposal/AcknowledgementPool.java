@@ -77,6 +77,9 @@ public final class AcknowledgementPool {
         private final ExpiryKey key;
         private final BitSet holders = new BitSet();
 
+        /** Whether a quorum has signed one and the same list with this batch. Liars cannot have padded or split that list. */
+        private boolean agreed;
+
         /** When more than f holders had acknowledged the batch. One of them is honest, and has told every leader. */
         long vouchedMillis = ViewState.NEVER;
 
@@ -98,6 +101,18 @@ public final class AcknowledgementPool {
             return loneParts.isEmpty()
                     ? parts
                     : Stream.concat(parts.stream(), loneParts.values().stream()).toList();
+        }
+
+        private boolean becomesAgreedBy(Part latest, int quorum) {
+            if (agreed || parts.size() < quorum) {
+                return false;
+            }
+            int alike = 0;
+            for (Part part : parts) {
+                alike += part.ids().equals(latest.ids()) ? 1 : 0;
+            }
+            agreed = alike >= quorum;
+            return agreed;
         }
 
         boolean hasPlace() {
@@ -129,6 +144,7 @@ public final class AcknowledgementPool {
 
     private final long[] ignoredUntilMillis;
     private long nextNumber;
+    private List<Hash> lastIds = List.of();
 
     public AcknowledgementPool(Verifier verifier, Host host, FinalizedChain chain) {
         this.verifier = verifier;
@@ -152,18 +168,12 @@ public final class AcknowledgementPool {
             Entry known = entries.get(signed);
             named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis, nextNumber++));
         }
-        var part = new Part(
-                named.stream().map(entry -> entry.id).toList(), acknowledgement.holder(), acknowledgement.signature());
-        boolean isOfOneLane = named.size() <= StorageMessage.SignAlone.MAX_OF_LANE
-                && named.stream()
-                        .allMatch(entry -> entry.header()
-                                .disperser()
-                                .equals(named.getFirst().header().disperser()));
+        var part = new Part(idsOf(named), acknowledgement.holder(), acknowledgement.signature());
         boolean news = false;
         var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
             if (entry.holders.get(part.holder())) {
-                if (isOfOneLane) {
+                if (isOfOneLane(named)) {
                     entry.loneParts.putIfAbsent(part.holder(), part);
                 }
             } else if (takesPlace(entry, part.holder())) {
@@ -179,12 +189,34 @@ public final class AcknowledgementPool {
         return news;
     }
 
-    /** Returns whether the batch is new, or has just been vouched for. */
+    /** Most holders name the same batches in a tick. They then share one list, which is also quick to compare. */
+    private List<Hash> idsOf(List<Entry> named) {
+        var ids = new ArrayList<Hash>(named.size());
+        for (Entry entry : named) {
+            ids.add(entry.id);
+        }
+        if (!ids.equals(lastIds)) {
+            lastIds = List.copyOf(ids);
+        }
+        return lastIds;
+    }
+
+    private static boolean isOfOneLane(List<Entry> named) {
+        Principal lane = named.getFirst().header().disperser();
+        for (Entry entry : named) {
+            if (!entry.header().disperser().equals(lane)) {
+                return false;
+            }
+        }
+        return named.size() <= StorageMessage.SignAlone.MAX_OF_LANE;
+    }
+
+    /** Returns whether the batch is new, or has just been vouched for or agreed on. */
     private boolean join(Entry entry, Part part, long nowMillis) {
         entry.holders.set(part.holder());
         entry.parts.add(part);
         if (vouched.contains(entry)) {
-            return entry.parts.size() == 1;
+            return entry.becomesAgreedBy(part, epoch.storage().quorum()) || entry.parts.size() == 1;
         }
         unvouched[part.holder()]++;
         if (entry.parts.size() <= epoch.storage().faults()) {
@@ -236,6 +268,25 @@ public final class AcknowledgementPool {
     }
 
     /**
+     * Whether a quorum agrees on every waiting batch that more than f holders have acknowledged, and one of those is newer than
+     * the given time. A batch that fewer holders have acknowledged is waited for only if it is that new.
+     */
+    boolean hasCompletedSince(long steadyMillis, Set<Hash> inTip) {
+        return oldest(vouched, inTip).allMatch(entry -> entry.agreed)
+                && oldest(vouched, inTip).anyMatch(entry -> entry.vouchedMillis >= steadyMillis)
+                && oldest(entries.values(), inTip).allMatch(entry -> entry.agreed || entry.namedMillis < steadyMillis);
+    }
+
+    /** Whether most of the batches had been acknowledged here by that time. */
+    boolean knewMostOf(List<SignedHeader> batches, long steadyMillis) {
+        long known = batches.stream()
+                .map(entries::get)
+                .filter(entry -> entry != null && entry.namedMillis <= steadyMillis)
+                .count();
+        return 2 * known > batches.size();
+    }
+
+    /**
      * Returns the batches that a quorum has acknowledged and that are not in the tip, oldest first. The chain is asked
      * again, since a gap in it may have been filled since the last {@link #prune}.
      */
@@ -276,6 +327,7 @@ public final class AcknowledgementPool {
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);
+                entry.agreed = false;
                 entry.loneParts.remove(holder);
                 givePlaceBack(entry, holder);
                 if (entry.parts.isEmpty()) {

@@ -2,6 +2,8 @@ package granary.ordering.proposal;
 
 import granary.ordering.chain.Ancestry;
 import granary.ordering.view.ViewState;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
@@ -10,10 +12,19 @@ import java.util.OptionalLong;
 /**
  * Decides when the next block is due: a tick after the last one while any batch waits, and otherwise after a second. A
  * voter never expects a block earlier than an honest leader proposes it, and uses no wall clock for that.
+ *
+ * <p>A leader proposes sooner once every waiting batch is certified. Such a block is early by its own timestamp. While no
+ * batch waits, the next is due that much later, up to half a tick, or it would often come just before its batches.
  */
 public final class ProposalSchedule {
     /** The time between blocks while no batch is waiting. */
     private static final long IDLE_MILLIS = 1000;
+
+    /**
+     * After so many blocks in a row have carried mostly batches that missed the block before, leaders return to the tick's
+     * phase. That takes one more block, since a waiting batch lets none come later than a tick after the last.
+     */
+    private static final int LAGGING_BLOCKS = 3;
 
     private final Clock clock;
     private final long tickMillis;
@@ -37,6 +48,11 @@ public final class ProposalSchedule {
 
     private boolean lastBlockWasEmpty = true;
 
+    /** How early in its tick the last block was proposed, up to half a tick. */
+    private long earlyMillis;
+
+    private long laggingInARow;
+
     public ProposalSchedule(Timing timing, Clock clock, AcknowledgementPool pool) {
         this.clock = clock;
         this.pool = pool;
@@ -49,32 +65,75 @@ public final class ProposalSchedule {
     public void onNotarized(ViewState viewState) {
         if (viewState.view > lastBlockView) {
             lastBlockView = viewState.view;
+            Block block = viewState.proposal == null ? null : viewState.proposal.block();
+            lastBlockWasEmpty = block != null && block.isEmpty();
+            boolean lags = block != null && pool.knewMostOf(block.certificate().batches(), lastBlockMillis);
+            laggingInARow = lags ? laggingInARow + 1 : 0;
+            earlyMillis = block == null ? 0 : earlyMillisOf(block);
             lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
             lastNotarizedMillis = Math.min(viewState.expectedMillis, clock.steadyMillis());
             idleSinceMillis = clock.steadyMillis();
-            lastBlockWasEmpty =
-                    viewState.proposal != null && viewState.proposal.block().isEmpty();
         }
     }
 
-    /**
-     * Returns when this node's own block is due. One acknowledgement is enough, because voters may have heard from f
-     * other holders that told the leader nothing. A block with batches is always followed promptly by another, in case
-     * some voter lacks its finalization.
-     */
+    /** A block that follows a failed view is late for the tick before, and not early for its own. */
+    private long earlyMillisOf(Block block) {
+        BlockHeader header = block.header();
+        return block.isEmpty() || header.parentView() != header.view() - 1 || laggingInARow >= LAGGING_BLOCKS
+                ? 0
+                : Math.min(tickMillis / 2, TickPhase.PROPOSE.millisAhead(header.timeMillis(), tickMillis));
+    }
+
+    /** Returns when this node's own block is due. */
     public long dueFromUs(Ancestry.Known tip) {
         if (isAtBoundary(tip)) {
             return lastBlockMillis;
         }
-        OptionalLong sinceMillis = lastBlockWasEmpty && tip.batches().isEmpty()
-                ? pool.namedSince(tip.batches())
-                : OptionalLong.of(lastBlockMillis);
-        return sinceMillis.isEmpty()
-                ? lastBlockMillis + IDLE_MILLIS
-                : Math.min(
-                        lastBlockMillis + IDLE_MILLIS,
-                        TickPhase.PROPOSE.nextAfter(
-                                Math.max(lastBlockMillis, sinceMillis.getAsLong()), tickMillis, clock));
+        long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));
+        return mayProposeEarly(tip) ? Math.min(dueMillis, lastBlockMillis + tickMillis / 2) : dueMillis;
+    }
+
+    /** A backlog, or a parent whose batches are not final, shows that the tick's phases are not what holds ordering up. */
+    private boolean mayProposeEarly(Ancestry.Known tip) {
+        return laggingInARow < LAGGING_BLOCKS
+                && tip.batches().isEmpty()
+                && pool.vouchedSince(tip.batches()).orElse(Long.MIN_VALUE) > lastBlockMillis - tickMillis / 2
+                && pool.hasCompletedSince(nextTickMillis(), tip.batches());
+    }
+
+    /** Returns the start of the tick after the last block's. A block that was not early may arrive just after that. */
+    private long nextTickMillis() {
+        return TickPhase.CUT.nextAfter(lastBlockMillis - (earlyMillis == 0 ? tickMillis / 4 : 0), tickMillis, clock);
+    }
+
+    /**
+     * One acknowledgement is enough for a deadline, because voters may have heard from f other holders that told the
+     * leader nothing. A block with batches is always followed promptly by another, in case some voter lacks its
+     * finalization.
+     */
+    private long deadline(Ancestry.Known tip) {
+        OptionalLong namedMillis = pool.namedSince(tip.batches());
+        if (lastBlockWasEmpty && tip.batches().isEmpty()) {
+            return namedMillis.isEmpty()
+                    ? ViewState.NEVER
+                    : TickPhase.PROPOSE.nextAfter(
+                            Math.max(lastBlockMillis, namedMillis.getAsLong()), tickMillis, clock);
+        }
+        if (earlyMillis == 0) {
+            return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
+        }
+        // Voters allow a waiting batch a tick, of which a tenth is left for this node's sync.
+        long forWaitingMillis =
+                Math.max(lastBlockMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis) - tickMillis / 10);
+        return Math.min(
+                Math.min(lastBlockMillis + earlyMillis + tickMillis, forWaitingMillis),
+                TickPhase.PROPOSE.nextAfter(nextTickMillis(), tickMillis, clock));
+    }
+
+    private long tickAfter(long blockMillis, OptionalLong waitingSinceMillis) {
+        return waitingSinceMillis.isEmpty()
+                ? ViewState.NEVER
+                : Math.max(blockMillis, waitingSinceMillis.getAsLong()) + tickMillis;
     }
 
     /** Nothing is sealed between an opening block and the next, so whatever builds on one is due at once. */
@@ -90,21 +149,19 @@ public final class ProposalSchedule {
     }
 
     /**
-     * Returns when another leader's block is due. Batches in a notarized block that is not final count as waiting,
-     * because they need a descendant.
+     * Returns when another leader's block is due. Batches in a notarized block that is not final need a descendant, which
+     * may come half a tick later if that block was early.
      */
     public long dueFromPeer(Ancestry tip) {
         if (isAtBoundary(tip)) {
             return lastNotarizedMillis;
         }
-        OptionalLong sinceMillis =
-                tip instanceof Ancestry.Known known && known.batches().isEmpty()
-                        ? pool.vouchedSince(known.batches())
-                        : OptionalLong.of(lastNotarizedMillis);
-        return sinceMillis.isEmpty()
-                ? idleSinceMillis + IDLE_MILLIS
-                : Math.min(
-                        idleSinceMillis + IDLE_MILLIS,
-                        Math.max(lastNotarizedMillis, sinceMillis.getAsLong()) + tickMillis);
+        long descendantMillis = lastNotarizedMillis + tickMillis + earlyMillis;
+        long dueMillis = tip instanceof Ancestry.Known known
+                ? Math.min(
+                        known.batches().isEmpty() ? ViewState.NEVER : descendantMillis,
+                        tickAfter(lastNotarizedMillis, pool.vouchedSince(known.batches())))
+                : lastNotarizedMillis + tickMillis;
+        return Math.min(idleSinceMillis + IDLE_MILLIS, dueMillis);
     }
 }

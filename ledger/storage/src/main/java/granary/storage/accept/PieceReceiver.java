@@ -2,6 +2,7 @@ package granary.storage.accept;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.ClientId;
@@ -13,6 +14,7 @@ import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Network;
 import granary.protocol.port.NodeIdentity;
@@ -27,10 +29,13 @@ import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Receives pieces from dispersers and stores them. Once a tick it checks their headers' signatures together, syncs them
  * in one write, and only then has them acknowledged: that signature is a promise to serve each piece after any crash.
+ * It does so when the last of the {@link ExpectedLanes} has sent its piece, and at the tick's deadline for any others.
  */
 public final class PieceReceiver {
     /**
@@ -50,6 +55,8 @@ public final class PieceReceiver {
     private final PieceCache cache;
     private final Acknowledger acknowledger;
     private final List<Arrival> arrivals = new ArrayList<>();
+    private final ExpectedLanes expectedLanes = new ExpectedLanes();
+    private Clock.Timer deadline = Clock.Timer.NONE;
 
     public PieceReceiver(
             NodeIdentity identity,
@@ -65,6 +72,7 @@ public final class PieceReceiver {
         this.cache = cache;
         this.acknowledger = acknowledger;
         admission = new PieceAdmission(identity, pieceStore, quotas);
+        pieceStore.beforeFollowing(this::keepIfOrdered);
     }
 
     public void onPiece(Peer sender, Store store) {
@@ -95,12 +103,32 @@ public final class PieceReceiver {
     }
 
     private void take(Peer sender, BatchKey key, Store store) {
+        long tickMillis = identity.epoch().timing().tickMillis();
         if (arrivals.isEmpty()) {
-            TickPhase.ACKNOWLEDGE.schedule(identity.epoch().timing().tickMillis(), host.clock(), this::onTick);
+            deadline = TickPhase.ACKNOWLEDGE.schedule(tickMillis, host.clock(), this::onTick);
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
         arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
+        long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
+        if (expectedLanes.completes(sender, tick)) {
+            deadline.cancel();
+            onTick();
+        }
+    }
+
+    /** Quicker holders can get a batch ordered before this one's deadline. Its piece would then have to be rebuilt. */
+    private void keepIfOrdered(ChainSegment segment) {
+        if (arrivals.isEmpty()) {
+            return;
+        }
+        Set<BatchHeader> waiting = arrivals.stream()
+                .map(arrival -> arrival.store().signedHeader().header())
+                .collect(Collectors.toSet());
+        if (segment.blocks().stream().flatMap(block -> block.batches().stream()).anyMatch(waiting::contains)) {
+            deadline.cancel();
+            onTick();
+        }
     }
 
     private boolean isToBeForwarded(Store store) {
