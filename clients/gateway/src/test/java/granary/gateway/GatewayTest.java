@@ -222,6 +222,21 @@ class GatewayTest extends SilentLedgerFixture {
     }
 
     @Test
+    void theSenderOfABodyThatIsALittleTooLargeMayFinishIt() throws Exception {
+        String head = "POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+                + "Idempotency-Key: large\r\nContent-Length: 70000\r\nAuthorization: Bearer " + token();
+        try (Socket socket = ask(head)) {
+            Thread.sleep(100);
+            String next = "GET /v1/errors HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+            socket.getOutputStream().write((" ".repeat(70_000) + next).getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(socket.getInputStream())
+                    .asString(StandardCharsets.UTF_8)
+                    .containsSubsequence("too-large", "200 OK");
+        }
+    }
+
+    @Test
     void theTokenIsPrivateAndOutlivesARestartAndItsCache() throws IOException {
         String first = token();
         assertThat(Files.getPosixFilePermissions(config.tokenFile()))

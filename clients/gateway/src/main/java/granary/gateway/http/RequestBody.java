@@ -1,5 +1,6 @@
 package granary.gateway.http;
 
+import granary.client.keys.PaymentKeys;
 import io.javalin.http.Context;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,8 +19,15 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
     /** The server counts idle time from the last byte, which may have come before the request's thread ran. */
     private static final long SLACK_MILLIS = 500;
 
+    /** How long a body of up to twice the limit is read and dropped, before it is refused. */
+    private static final Duration DROPPING = Duration.ofSeconds(1);
+
     byte[] read(Problem ifCutShort) {
-        if (context.req().getContentLengthLong() > maxBytes) {
+        long statedBytes = context.req().getContentLengthLong();
+        if (statedBytes > maxBytes) {
+            if (statedBytes <= 2L * maxBytes && context.header("Expect") == null) {
+                drop();
+            }
             throw tooLarge();
         }
         EndPoint connection = RequestAdmission.connectionOf(context);
@@ -29,6 +37,25 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
                     Math.min(usualMillis, timeLeft.get().toMillis() + SLACK_MILLIS)));
         } catch (IOException _) {
             throw timeLeft.get().isZero() ? late() : ifCutShort.because("the body was cut short");
+        } finally {
+            connection.setIdleTimeout(usualMillis);
+        }
+    }
+
+    /** Closing a connection while its sender still writes resets it, and the sender then never sees the answer. */
+    private void drop() {
+        EndPoint connection = RequestAdmission.connectionOf(context);
+        long usualMillis = connection.getIdleTimeout();
+        Supplier<Duration> patience = PaymentKeys.within(DROPPING);
+        connection.setIdleTimeout(DROPPING.toMillis());
+        try {
+            byte[] chunk = new byte[CHUNK_BYTES];
+            int count = 0;
+            while (count >= 0 && patience.get().isPositive()) {
+                count = context.bodyInputStream().read(chunk);
+            }
+        } catch (IOException _) {
+            // The sender has stopped writing, so it will see the answer.
         } finally {
             connection.setIdleTimeout(usualMillis);
         }
