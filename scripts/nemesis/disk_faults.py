@@ -53,7 +53,7 @@ class DiskFaults:
         with self.lock:
             faulty = self.faulty(layer)
             node = dice.choice(faulty if layer != "execution" and len(faulty) >= self.committees.faults else self.committees.of[layer])
-            if node in self.claimed:
+            if node in self.claimed or layer in self.changing:
                 return
             self.claimed.add(node)
             is_whole = node not in self.lost
