@@ -3,6 +3,7 @@
 import shutil
 import time
 from collections import Counter
+from typing import Any
 
 from stories.story import outcome_of
 
@@ -12,7 +13,7 @@ PATIENCE_SECONDS = 30
 
 
 class Payer:
-    def __init__(self, story, check):
+    def __init__(self, story: Any, check: str) -> None:
         self.story, self.check, (self.key,) = story, check, story.new_keys(1)
         self.payer, self.payee = story.open(self.key, 10 ** 9, 0, member=BANK)
 
@@ -25,10 +26,10 @@ class Payer:
         office.final(f"/v1/accounts/{self.payer}")
         return office
 
-    def row(self, reference):
+    def row(self, reference: str) -> dict[str, Any]:
         return {"from": self.payer, "to": self.payee, "amount": "1", "reference": reference}
 
-    def pay(self, office, wait=PATIENCE_SECONDS, ref=None):
+    def pay(self, office: Any, wait: int = PATIENCE_SECONDS, ref: str | None = None) -> str:
         ref = ref or self.story.ref()
         outcome = outcome_of(office.http(f"/v1/transfers?wait={wait}", self.row(ref), ref, timeout=wait + 10)[1]) or "no answer"
         self.story.claim(self.check, [ref], {"settled": "paid", "expired": "unpaid"}.get(outcome, "unknown"), outcome)
@@ -44,7 +45,7 @@ class Payer:
     def read(self, office):
         return office.http(f"/v1/accounts/{self.payer}?wait={PATIENCE_SECONDS}")[0]
 
-    def expect_service(self, office, when):
+    def expect_service(self, office: Any, when: str) -> None:
         self.story.step(self.check, f"a read and a transfer {when}", [self.read(office), self.pay(office)], [200, "settled"])
 
     def expect_answers(self, statuses, what):

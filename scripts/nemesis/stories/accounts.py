@@ -33,7 +33,7 @@ def imported(story):
         story.step("imported-once", what, story.patiently(lambda: run(*good)), 0)
 
 
-def rekey(account, key):
+def rekey(account: int, key: tuple[str, str]) -> dict[str, object]:
     return {"type": "rekey", "account": account, "keys": [key[1]]}
 
 

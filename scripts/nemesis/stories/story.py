@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from typing import Any
 
 from network import write_key
 from ports import reserved_port
@@ -31,7 +32,7 @@ def transfer(payer, payee, amount, member=40):
     return {"type": "transfer", "from": payer, "to": payee, "amount": str(amount), "asset": money(member)}
 
 
-def outcome_of(answer):
+def outcome_of(answer: dict[str, Any]) -> Any:
     return answer.get("outcome") or answer.get("code")
 
 
