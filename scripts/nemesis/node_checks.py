@@ -7,6 +7,8 @@ BUGS = "NullPointer|IllegalState|IllegalArgument|IndexOutOfBounds|Arithmetic|Con
 # What a node must not say of itself unless its disk was touched. A torn tail does not count as touching it.
 LOSS = "lost its disk|older than|rolled back"
 SECONDS_TO_REWRITE_MARK = 10
+# A newcomer starts as a node that has lost its disk, and truly has no mark.
+NEWCOMERS_FOLDER = r"\.[0-9a-f]{12}/mark/"
 OLD_MARK = r"WARN the vote mark \S+ is missing, damaged or old, "
 
 
@@ -30,8 +32,9 @@ class NodeJudge:
         return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
 
     def mark_went_back(self, name, moment):
-        """Only the first process after such a rollback may find the mark old, or one that starts within seconds of it."""
-        rollbacks = [event["done"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment and str(event.get("detail")).startswith("data and mark")]
+        """Only the first process after such a rollback, or after a newcomer's first start was killed, may find the mark old, or one that starts within seconds of it."""
+        rollbacks = [event["done"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment
+                     and (event["how"] == "newcomer" or str(event.get("detail")).startswith("data and mark"))]
         if not rollbacks:
             return False
         starts = [event["done"] for event in self.events["process"] if event["name"] == name and event["state"] == "up" and rollbacks[-1] <= event["done"] < moment - 0.5]
@@ -78,7 +81,8 @@ class NodeJudge:
             if accused := re.search(r"(\w+:\d+) misbehaved", line):
                 self.check("only-liars-blamed", accused[1] in self.liars, name, line)
             elif re.search(OLD_MARK, line):
-                self.check("no-false-loss", self.mark_went_back(name, event.get("started") or event["done"]), name, line)
+                is_new = not event.get("started") and re.search(NEWCOMERS_FOLDER, line)
+                self.check("no-false-loss", is_new or self.mark_went_back(name, event.get("started") or event["done"]), name, line)
             elif "damaged" in line:
                 self.check("no-false-loss", harms[-1:] == ["damage"], name, line)
             elif re.search(LOSS, line):
