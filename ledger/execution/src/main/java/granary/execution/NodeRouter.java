@@ -33,6 +33,9 @@ record NodeRouter(
     void route(Peer sender, Message message) {
         switch (sender) {
             case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
+            // It was asked while it still had its seat.
+            case Guest _
+            when message instanceof ExecutionMessage.Chunk || message instanceof ExecutionMessage.Attested -> {}
             case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
             case Guest newcomer when message instanceof StorageMessage.SealRequest -> sendSeal(newcomer);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);

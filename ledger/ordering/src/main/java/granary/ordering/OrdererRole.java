@@ -80,6 +80,8 @@ sealed interface OrdererRole {
                 case Ancestors(var segment)
                 when (sender instanceof NodeId node && node.layer() == Layer.EXECUTION)
                         || Guest.isLeaver(sender, Layer.ORDERING) -> simplex.onAncestors(sender, segment);
+                // It was asked while it still had its seat.
+                case OrderingMessage.History _ when Guest.isLeaver(sender, Layer.ORDERING) -> {}
                 case TipRequest request -> onTipRequest(sender, request);
                 default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
             }

@@ -14,12 +14,15 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.MembershipMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Receipt;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
@@ -28,7 +31,9 @@ import granary.testbed.sim.ledger.Workload;
 import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +108,38 @@ class BoundaryFaultTest {
             payers.finish();
             saveInNewestEpoch(ledger);
         }
+    }
+
+    /** B941. The checkers fail the run if an honest node is blamed. */
+    @Test
+    void aLeaverIsNotBlamedForAnAnswerThatItBeganWhileSeated() {
+        Simulation ledger = running(3, NetworkSize.SMALL);
+        SimWorld world = ledger.world();
+        var answers = new LinkedHashMap<Class<?>, Message>();
+        world.links().rewrite(sent -> {
+            switch (sent.message()) {
+                case OrderingMessage.History _, ExecutionMessage.Attested _ ->
+                    answers.put(sent.message().getClass(), sent.message());
+                default -> {}
+            }
+            return sent.message();
+        });
+        world.runFor(3000);
+        List<SimNode> leavers = ledger.replacing(List.of(NodeId.ordering(0), NodeId.execution(0)))
+                .enact()
+                .leavers();
+        world.runUntil(() -> leavers.stream().allMatch(leaver -> leaver.epoch().number() == 1));
+
+        for (SimNode leaver : leavers) {
+            boolean orders = leaver.isIn(Layer.ORDERING);
+            Message late = Objects.requireNonNull(
+                    answers.get(orders ? OrderingMessage.History.class : ExecutionMessage.Attested.class));
+            world.links()
+                    .inject(new SimMessage(
+                            leaver, world.node(new NodeId(leaver.id().layer(), 1)), late));
+        }
+
+        assertThat(saveInNewestEpoch(ledger).receipt().seal().epoch()).isEqualTo(1);
     }
 
     @Test
