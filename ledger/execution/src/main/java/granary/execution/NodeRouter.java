@@ -14,7 +14,6 @@ import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
-import granary.protocol.verify.Fault;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,14 +32,11 @@ record NodeRouter(
     void route(Peer sender, Message message) {
         switch (sender) {
             case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
-            // It was asked while it still had its seat.
-            case Guest _
-            when message instanceof ExecutionMessage.Chunk || message instanceof ExecutionMessage.Attested -> {}
             case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
             case Guest newcomer when message instanceof StorageMessage.SealRequest -> sendSeal(newcomer);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
             case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
-            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+            default -> host.monitor().unexpected(sender);
         }
     }
 
@@ -63,7 +59,7 @@ record NodeRouter(
             case ExecutionMessage.ChunkRequest request ->
                 withReplica(current -> current.stateSyncServer().receive(peer, request));
 
-            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
+            default -> host.monitor().unexpected(peer);
         }
     }
 
@@ -78,7 +74,7 @@ record NodeRouter(
             case StorageMessage.SealRequest _ -> sendSeal(peer);
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
             case StorageMessage.Pieces pieces -> onPieces(peer, pieces);
-            default -> host.monitor().blame(peer, Fault.UNEXPECTED_MESSAGE);
+            default -> host.monitor().unexpected(peer);
         }
     }
 

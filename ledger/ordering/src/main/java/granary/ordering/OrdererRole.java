@@ -20,7 +20,6 @@ import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.OrderingMessage.StartRequest;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.port.Host;
-import granary.protocol.verify.Fault;
 
 /** What an orderer does during one epoch, apart from serving the chain. A leaver does nothing else. */
 sealed interface OrdererRole {
@@ -80,10 +79,8 @@ sealed interface OrdererRole {
                 case Ancestors(var segment)
                 when (sender instanceof NodeId node && node.layer() == Layer.EXECUTION)
                         || Guest.isLeaver(sender, Layer.ORDERING) -> simplex.onAncestors(sender, segment);
-                // It was asked while it still had its seat.
-                case OrderingMessage.History _ when Guest.isLeaver(sender, Layer.ORDERING) -> {}
                 case TipRequest request -> onTipRequest(sender, request);
-                default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+                default -> host.monitor().unexpected(sender);
             }
         }
 

@@ -24,7 +24,6 @@ import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
-import granary.protocol.verify.Fault;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.repair.PieceRepairer;
@@ -141,7 +140,7 @@ public final class StorageNode implements NodeMachine {
                 if (sender instanceof NodeId node && !hasLeft) {
                     receiveFromNode(node, message);
                 } else {
-                    host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+                    host.monitor().unexpected(sender);
                 }
             }
         }
@@ -196,7 +195,7 @@ public final class StorageNode implements NodeMachine {
             case Repairing _ when layer == Layer.STORAGE -> repairer.onRepairing(sender);
             case ChainMessage chain when layer == Layer.ORDERING -> retention.receive(sender, chain);
             case Sealed(var seal) when layer == Layer.EXECUTION -> retention.onSeal(sender, seal);
-            default -> host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+            default -> host.monitor().unexpected(sender);
         }
     }
 

@@ -20,7 +20,6 @@ import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Workers;
 import granary.protocol.state.Attestation;
-import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
 import java.util.List;
 import java.util.Optional;
@@ -231,7 +230,7 @@ public final class EchoedChain {
         if (sender instanceof Guest && message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
             backfill.receive(sender, segment);
         } else if (!(sender instanceof NodeId node) || node.layer() == Layer.STORAGE) {
-            host.monitor().blame(sender, Fault.UNEXPECTED_MESSAGE);
+            host.monitor().unexpected(sender);
         } else if (message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
             backfill.receive(node, segment);
             forks.receive(node, segment);

@@ -1,6 +1,8 @@
 package granary.protocol.port;
 
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.verify.Fault;
 
 /**
@@ -23,4 +25,11 @@ public interface Monitor {
      * that the peer cannot drive up.
      */
     void blame(Peer peer, Fault fault);
+
+    /** Blames the sender of a message that has no use here. Links admit only stored data from a leaver, and it may have been asked for that while seated. */
+    default void unexpected(Peer sender) {
+        if (!(sender instanceof Guest guest && guest.role() == Role.LEAVER)) {
+            blame(sender, Fault.UNEXPECTED_MESSAGE);
+        }
+    }
 }
