@@ -1233,8 +1233,6 @@ The flood of connections in `scripts/gateway-crowd` doubled to 12,000 along with
 
 ## Simulated links apply the real rule
 
-No second reader has checked these yet.
-
 | Test | Change |
 |---|---|
 | `InboundPolicyTest` | It is `LinkRuleTest`, in `protocol`, with the same two cases. The first also tries an outsider |
@@ -1243,3 +1241,26 @@ No second reader has checked these yet.
 
 `ReservationTest.restartedOrWipedOrdererCarriesTheQuorumWhileTheBucketsAreEmpty` now has its puppets repeat their acknowledgements and progress to the restarted orderer, as real holders and executors do.
 Without that the orderer led with an empty pool and the spare filled up, which failed four of the seeds 1 to 10 before any proposal was early. Its seed, load, timing and assertions are unchanged.
+
+## Second reading of the speed work and of epochs
+
+A model that wrote none of these changes read their diffs. It ran no planted bug.
+
+| Change | Verdict |
+|---|---|
+| `false-entries` drawn six times as often | **Accepted, but it is a change of workload after a failure.** What failed was a demand for coverage, and no checker changed. Each other lie now has 1/23 of the draws where it had 1/18, and the test can still fail by chance. `EveryLieTest` tells that lie for certain |
+| `RevocationTest` | As strict against a weaker limit, which the changelog states. `token revoke` waits by the same constant, so P61 holds. The test no longer pins the number |
+| `PaymentKeysTest`, `ExitCodeTest`, `LinkRuleTest`, `BadProposalTest`, `gateway-crowd` | As strict |
+| `RequestLimitsTest` | Accepted. The test that remains checks the budget alone. That bodies are charged to it is left to the ordeal `crowded_memory`, which passed on `8abf96cc` |
+| `GatewayTest.aFullLane…` | As strict for long bulks. It does not fill the new class of short ones |
+| `ReservationTest` | Accepted. `Acknowledger` and `ExecutionReporter` do send both on connection, and the fixture does so later than they would |
+| `scripts/examine`, deleted in `772d5aa6` with no entry here | **Weaker.** No test ran it, but it alone judged the full-size campaign's record with no code of the ledger's. `nemesis` judges only its own small networks |
+| `scripts/disk-sweep` in `ea60fba2`, with no entry here | Stricter: a retry must pay at once |
+
+## Two checks of nemesis that objected to the truth
+
+No second reader has checked these yet. Neither run was repeated for them.
+
+- *ready-is-true* demanded 503 after 31 s without any layer's quorum. But empty blocks are sealed without storage, and the record had reads under seals a third of a second old.
+  While only storage lacks its quorum, 200 now needs a block of the last 31 s in the record. For the other layers nothing changed.
+- *no-false-loss* now lets a newcomer say that its vote mark is missing, on its first start and on the start after that was killed. It has none yet.
