@@ -9,7 +9,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.OpeningAccountsDigest;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
@@ -83,9 +83,9 @@ public record OpeningAccounts(Bytes packed) {
      *
      * @throws MalformedException if no transactions could have led to this state
      */
-    public void forEachRecord(Epoch epoch, Consumer<RegisterRecord> action) {
+    public void forEachRecord(Genesis genesis, Consumer<RegisterRecord> action) {
         List<DefineAsset> assets = assets();
-        var books = new MemberBook[epoch.members().size()];
+        var books = new MemberBook[genesis.members().size()];
         Arrays.setAll(books, MemberBook::empty);
         var issued = new HashMap<AssetId, BigInteger>();
         Set<Long> unseenIssuers = assets.stream().map(DefineAsset::issuer).collect(toCollection(HashSet::new));
@@ -94,7 +94,7 @@ public record OpeningAccounts(Bytes packed) {
             long number = account.number();
             MalformedException.require(number > previous, "the founding accounts' numbers do not rise");
             previous = number;
-            int member = epoch.memberOf(number);
+            int member = genesis.memberOf(number);
             books[member] = books[member].withAccount(number);
             issued.merge(account.asset(), BigInteger.valueOf(account.balance()), BigInteger::add);
             action.accept(new Account(
@@ -111,20 +111,21 @@ public record OpeningAccounts(Bytes packed) {
         for (DefineAsset asset : assets) {
             MalformedException.require(
                     !unseenIssuers.contains(asset.issuer())
-                            && epoch.memberOf(asset.issuer()) == asset.asset().member(),
+                            && genesis.memberOf(asset.issuer()) == asset.asset().member(),
                     "the issuer of " + asset.asset() + " is not a founding account of that member");
             action.accept(new Asset(
                     asset.asset(), asset.goods(), asset.issuer(), issued.getOrDefault(asset.asset(), BigInteger.ZERO)));
         }
         for (MemberBook book : books) {
             MalformedException.require(
-                    book.accounts() <= epoch.capacity().limitsOf(book.member()).accounts(),
+                    book.accounts()
+                            <= genesis.capacity().limitsOf(book.member()).accounts(),
                     "member " + book.member() + " has more founding accounts than its capacity");
             action.accept(book);
         }
         MalformedException.require(
                 Stream.of(books).mapToLong(MemberBook::accounts).sum()
-                        == epoch.accounts().count(),
+                        == genesis.accounts().count(),
                 "genesis miscounts the founding accounts");
         assets.stream()
                 .map(DefineAsset::asset)

@@ -104,7 +104,7 @@ public final class Register {
                 }
             }
         };
-        opening.forEachRecord(epoch, loader);
+        opening.forEachRecord(epoch.genesis(), loader);
         loader.link(RegisterLeaf.read(loader.leaves.reader(0)).record().key());
         return loader.leaves;
     }

@@ -14,6 +14,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
@@ -39,6 +40,17 @@ class CapacityChangeTest {
 
         assertThat(workload.tally()).containsKey(Outcome.REGISTER_FULL.toString());
         replayFromGenesis(ledger);
+    }
+
+    /** B970. */
+    @Test
+    void blockZeroIsRebuiltUnderGenesisThoughALimitHasFallenBelowTheFoundingAccounts() {
+        new SimAmendment(world)
+                .change(terms -> terms.withCapacity(terms.capacity().withLimits(new RecordLimits(1, 1))))
+                .enact();
+
+        replayFromGenesis(ledger);
+        assertThat(ledger.balance(20)).isEqualTo(TestGenesis.OPENING_BALANCE);
     }
 
     @Test
