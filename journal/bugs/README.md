@@ -299,6 +299,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B850](B850-a-cache-from-another-copy.md) | A key cache from another copy of the ledger hid keys | fixed |
 | [B940](B940-a-liar-that-crashes-after-the-first-epoch.md) | The lie `false-root` crashed its teller after the first epoch | fixed |
 | [B941](B941-a-leaver-is-blamed-for-a-late-answer.md) | A leaver was blamed for a late answer | fixed |
+| [B942](B942-a-gateway-that-missed-its-executors-leaving.md) | A gateway that missed the replacement of all executors never paid again | fixed |
 | [B910](B910-a-seated-node-without-an-address.md) | A newcomer could take its seat with no address | fixed |
 | [B911](B911-reads-waited-for-the-holders.md) | Reads waited a round trip for the holders every 30 s | fixed |
 | [B912](B912-a-hider-was-asked-first-again.md) | An executor that hid results was asked first again | fixed |

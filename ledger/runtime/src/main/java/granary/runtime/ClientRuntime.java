@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 
 /**
  * The event loops and worker threads on which any number of clients run. They do not keep the process alive. The
- * runtime is safe to share between threads.
+ * clients of one member tell each other of new epochs. The runtime is safe to share between threads.
  */
 public final class ClientRuntime implements AutoCloseable {
     private final EventLoopGroup loops;
@@ -59,7 +59,8 @@ public final class ClientRuntime implements AutoCloseable {
         var client = new HostedClient<M>(loops.next(), pools, source, clientKey, hooks);
         clients.add(client);
         var _ = client.ended().whenComplete((_, _) -> clients.remove(client));
-        client.begin(dialed, factory);
+        client.begin(dialed, factory, () -> clients.forEach(other -> other.learnFrom(client)));
+        clients.forEach(client::learnFrom);
         return client;
     }
 

@@ -28,6 +28,11 @@ final class DirectoryStore {
     }
 
     DirectoryHost openFor(Incarnation incarnation) {
+        return openFor(incarnation, () -> {});
+    }
+
+    /** Also runs the action each time that the links have taken up a directory. */
+    DirectoryHost openFor(Incarnation incarnation, Runnable followed) {
         return new DirectoryHost() {
             @Override
             public Directory found() {
@@ -43,6 +48,7 @@ final class DirectoryStore {
             @Override
             public void follow(Roster roster) {
                 links.follow(roster);
+                followed.run();
             }
         };
     }

@@ -42,7 +42,7 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
     private final AtomicBoolean ending = new AtomicBoolean();
     private @Nullable M machine;
     /** The membership machine, which holds the machine itself or a hook's wrapper of it. */
-    private @Nullable Machine outermost;
+    private @Nullable ClientMembership outermost;
 
     HostedClient(EventLoop loop, WorkerPools pools, DirectorySource source, Signer clientKey, ClientHooks hooks) {
         this.loop = loop;
@@ -93,12 +93,23 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
         end(null);
     }
 
-    void begin(Predicate<NodeId> dialed, Function<Host, M> factory) {
+    /** A client that dials only one layer would never hear of an epoch that replaced all of it while the links were down. */
+    void learnFrom(HostedClient<?> other) {
+        if (other.clientKey.equals(clientKey)) {
+            incarnation.execute(() -> {
+                if (outermost != null) {
+                    outermost.offer(other.directory());
+                }
+            });
+        }
+    }
+
+    void begin(Predicate<NodeId> dialed, Function<Host, M> factory, Runnable learnt) {
         incarnation.execute(() -> {
             Epoch epoch = source.directory().epoch();
             outermost = new ClientMembership(
                     incarnation.host(links, metrics, epoch),
-                    store.openFor(incarnation),
+                    store.openFor(incarnation, learnt),
                     clientKey,
                     inner -> hooks.wrap(inner, host -> {
                         machine = factory.apply(host);

@@ -9,6 +9,7 @@ import granary.client.file.ReceiptFile;
 import granary.localnet.LocalNetwork;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Address;
 import granary.protocol.state.Receipt;
 import granary.protocol.verify.Verifier;
@@ -49,6 +50,12 @@ class AllReplacedIT {
                     .asString());
 
             try (LocalNetwork network = LocalNetwork.open(granary.dir());
+                    GranaryClient reader = GranaryClient.connect(
+                            runtime,
+                            DirectorySource.of(network.genesis()),
+                            0,
+                            network.keys().memberClient(0),
+                            node -> node.layer() == Layer.EXECUTION);
                     GranaryClient client = GranaryClient.connect(
                             runtime,
                             DirectorySource.of(network.genesis())
@@ -67,6 +74,9 @@ class AllReplacedIT {
                     assertThat(settled.receipt().height()).isEqualTo(first.height());
                     assertThat(settled.receipt().seal().epoch()).isOne();
                 });
+                assertThat(reader.account(190, Duration.ofMinutes(1)).join().height())
+                        .as("a read by a client of the same runtime that can reach no node by itself (B942)")
+                        .isGreaterThan(first.height());
             }
         }
     }

@@ -11,6 +11,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
+import granary.runtime.DirectorySource;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -49,7 +50,7 @@ final class PayerReader {
         client = services.client();
         reader = GranaryClient.connect(
                 services.runtime(),
-                services.verifier(),
+                DirectorySource.of(client.directory()),
                 services.member(),
                 services.clientKey(),
                 node -> node.layer() == Layer.EXECUTION);

@@ -22,6 +22,14 @@ public final class ClientMembership extends MembershipMachine {
         client = factory.apply(host.with(this));
     }
 
+    /** Takes a directory that another client of this process has verified, if it is of this network and of a later epoch. */
+    public void offer(Directory other) {
+        Epoch known = newest().epoch();
+        if (other.epoch().network().equals(known.network()) && other.epoch().number() > known.number()) {
+            learn(newest().with(other.verifier()).with(other.contents()));
+        }
+    }
+
     @Override
     public Optional<Enactment> enactable(long blockTimeMillis) {
         return Optional.empty();
