@@ -29,7 +29,7 @@ class NodeJudge:
                 self.ends[event["name"]].append(event["done"])
 
     def harms_before(self, name, moment):
-        return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment]
+        return [event["how"] for event in self.events["disk"] if event["node"] == name and event["done"] <= moment and event["how"] != "newcomer"]
 
     def mark_went_back(self, name, moment):
         """Only the first process after such a rollback, or after a newcomer's first start was killed, may find the mark old, or one that starts within seconds of it."""
