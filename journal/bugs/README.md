@@ -297,6 +297,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B871](B871-expired-ids-held-up-new-transfers.md) | After a long outage, expired ids held up new transfers | fixed |
 | [B872](B872-void-blocks-closed-the-spare.md) | Blocks of void batches closed the spare for two seconds | fixed |
 | [B850](B850-a-cache-from-another-copy.md) | A key cache from another copy of the ledger hid keys | fixed |
+| [B851](B851-intact-before-the-sync.md) | A holder called itself intact before a piece was synced | fixed |
 | [B940](B940-a-liar-that-crashes-after-the-first-epoch.md) | The lie `false-root` crashed its teller after the first epoch | fixed |
 | [B941](B941-a-leaver-is-blamed-for-a-late-answer.md) | A leaver was blamed for a late answer | fixed |
 | [B942](B942-a-gateway-that-missed-its-executors-leaving.md) | A gateway that missed the replacement of all executors never paid again | fixed |

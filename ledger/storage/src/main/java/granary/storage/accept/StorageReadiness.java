@@ -160,7 +160,7 @@ public final class StorageReadiness {
             return new NodeStatus(NodeStatus.State.CATCHING_UP, height, detail);
         }
         if (completeness == Completeness.COMPLETE) {
-            return NodeStatus.ready(height);
+            return NodeStatus.ready(pieceStore.syncedHeight());
         }
         if (missing.size() == 0 && !hasFollowedToItsSeat()) {
             return new NodeStatus(NodeStatus.State.REFILLING, height, "following the chain until its epoch opens");

@@ -18,6 +18,7 @@ import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -80,6 +81,10 @@ public final class PieceStore {
     private final Epoch epoch;
     private final Disk disk;
     private final NavigableMap<BatchKey, Current> current = new TreeMap<>();
+
+    /** The height of the block that ordered each batch whose piece is still being synced. */
+    private final Map<BatchKey, Long> overtaken = new HashMap<>();
+
     private final PieceIndex index;
     private BlockHeader followed;
     private CutHorizon horizon;
@@ -106,6 +111,11 @@ public final class PieceStore {
     /** The last block followed. Its time is the only clock that decides what is kept. */
     public BlockHeader followed() {
         return followed;
+    }
+
+    /** The height followed, or less while the piece of an ordered batch has yet to reach the disk. */
+    public long syncedHeight() {
+        return overtaken.values().stream().reduce(followed.height() + 1, Math::min) - 1;
     }
 
     /** The latest cut time that this node accepts. See {@link CutHorizon}. */
@@ -155,6 +165,7 @@ public final class PieceStore {
         }
         disk.sync(writes, () -> {
             held.forEach((key, batch) -> {
+                overtaken.remove(key);
                 if (stateOf(key) == State.SYNCING) {
                     current.put(key, batch);
                 }
@@ -187,7 +198,7 @@ public final class PieceStore {
             for (int i = 0; i < batches.size(); i++) {
                 boolean isLive =
                         batches.get(i).header().mayBeOrderedAt(block.header().timeMillis());
-                unknown.set(i, isLive && !markOrdered(batches.get(i), writes));
+                unknown.set(i, isLive && !markOrdered(batches.get(i), block.height(), writes));
             }
             if (!unknown.isEmpty()) {
                 List<CertifiedBatch> all = block.certificate().certified();
@@ -234,8 +245,11 @@ public final class PieceStore {
     }
 
     /** Returns whether the batch was known, or its piece is here from before a {@link #rewind}. */
-    private boolean markOrdered(SignedHeader signed, Writes writes) {
+    private boolean markOrdered(SignedHeader signed, long height, Writes writes) {
         BatchKey key = BatchKey.of(signed.header());
+        if (stateOf(key) == State.SYNCING) {
+            overtaken.put(key, height);
+        }
         boolean known = current.containsKey(key) || disk.get(StorageTable.PIECES.key(key)) != null;
         if (known && stateOf(key) != State.ORDERED) {
             index.add(key, writes);
