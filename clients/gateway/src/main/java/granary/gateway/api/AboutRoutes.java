@@ -3,6 +3,7 @@ package granary.gateway.api;
 import granary.client.answer.RangeReading;
 import granary.client.file.HandoverFile;
 import granary.client.keys.KeyProgress;
+import granary.client.keys.PaymentKeys;
 import granary.gateway.access.Revocations;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorCatalogue;
@@ -12,6 +13,7 @@ import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
 import granary.gateway.keys.KeyReadiness;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Seal;
 import granary.runtime.metrics.Exposition;
@@ -20,9 +22,11 @@ import io.javalin.config.RoutesConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -35,6 +39,9 @@ public record AboutRoutes(
         KeyReadiness keys,
         Revocations revocations)
         implements RouteGroup {
+    /** How long a probe waits for the other key logs, once that of requests is current. */
+    private static final Duration REFRESH = Duration.ofSeconds(2);
+
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.get("/openapi.json", admission.admit(RequestClass.PUBLIC, AboutRoutes::description));
@@ -52,7 +59,21 @@ public record AboutRoutes(
         }
     }
 
+    /** After a halt, a log that no caller has needed would be asked again only at the end of its back-off. */
+    private void refreshIdleLogs() {
+        Supplier<Duration> timeLeft = PaymentKeys.within(REFRESH);
+        for (KeyLog kind : KeyReadiness.NEEDED) {
+            KeyProgress log = services.keys().of(kind).progress();
+            if (!log.ready() && !log.awaitsUpgrade() && log.read() == log.size()) {
+                var _ = services.keys().of(kind).view(timeLeft);
+            }
+        }
+    }
+
     private void ready(ApiCall call) {
+        if (services.keys().of(KeyLog.REQUESTS).progress().ready()) {
+            refreshIdleLogs();
+        }
         Optional<String> obstacle = obstacleToPaying();
         if (obstacle.isPresent()) {
             throw Problem.UNANSWERED.because(obstacle.get());

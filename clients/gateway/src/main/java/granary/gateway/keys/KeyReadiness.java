@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /** Says whether the gateway has the keys that it needs to pay, and how long reading the rest will take. */
 public final class KeyReadiness {
     /** The log of runs only answers questions. */
-    private static final List<KeyLog> NEEDED = List.of(KeyLog.REQUESTS, KeyLog.FILES, KeyLog.TOKENS);
+    public static final List<KeyLog> NEEDED = List.of(KeyLog.REQUESTS, KeyLog.FILES, KeyLog.TOKENS);
 
     private static final Duration SOON = Duration.ofSeconds(1);
 
