@@ -101,3 +101,8 @@ B640 and B666 have other causes, and remain.
 - **The spare's window** of 16,384 carries 62,500 a second on one simulated machine of 44 cores, with a worst p99 of 304 ms. Over 40 ms round trips it does not: members move to their own lanes, and
   the worst p99 is 575 ms. We left it, since a wider one would let every flood lengthen everybody's wait.
 - A disperser's 32 batches cap one lane at 47,000 a second, which is four times the busiest lane's part of the standard capacity.
+
+## A crowd's share, after early proposals
+
+With early proposals `NoCliffTest` gave light members a worst p99 of 2,002 ms. Forty-five lanes of 1,024 are 46,000, which is well over the shared window. A lane of a crowd now gets one batch, or an equal share of that window.
+The same test then gave 1,789 ms in the overload's first two seconds and 1,030 to 1,380 after, with 53,400 saved. A fixed 512 gave the same, and does not follow the number of lanes.

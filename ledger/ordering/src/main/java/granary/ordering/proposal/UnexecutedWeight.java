@@ -72,14 +72,16 @@ final class UnexecutedWeight {
     }
 
     /**
-     * Whether a leader adds the batch. Beyond the shared window, it gives each of a crowd of lanes only a full batch's weight.
+     * Whether a leader adds the batch. Beyond the shared window, it gives each of a crowd of lanes one batch, or an equal share of that window.
      * More would run no sooner, and all the own windows together would keep a light member waiting for seconds.
      */
     boolean admitsFairly(BatchHeader batch) {
+        long queued = laneWeights.getOrDefault(batch.disperser(), 0L);
         return admits(batch)
                 && (weight + batch.weight() <= SHARED_WINDOW
                         || busyLanes < CROWD
-                        || laneWeights.getOrDefault(batch.disperser(), 0L) + batch.weight() <= BatchHeader.MAX_WEIGHT);
+                        || queued == 0
+                        || queued + batch.weight() <= SHARED_WINDOW / busyLanes);
     }
 
     /** A member's own window is as deep as its reservation, which is what its client keeps under way. */
