@@ -3,6 +3,7 @@ package granary.gateway;
 import granary.backoffice.files.FileLog;
 import granary.backoffice.iso20022.IbanTable;
 import granary.client.GranaryClient;
+import granary.client.file.HandoverFile;
 import granary.client.keys.KeyLedger;
 import granary.gateway.access.AccessLog;
 import granary.gateway.access.Authenticator;
@@ -131,7 +132,8 @@ public final class Gateway implements AutoCloseable {
                 new OriginPolicy(config.names(), config.origins()),
                 connections,
                 accessLog,
-                DiskReserve.of(config.data()));
+                DiskReserve.of(config.data()),
+                () -> HandoverFile.charsIn(client.epoch()));
         server = Javalin.create(javalin -> {
             configure(javalin);
             errors.addTo(javalin, keyReadiness::retryAfter);

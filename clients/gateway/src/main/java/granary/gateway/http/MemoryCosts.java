@@ -31,6 +31,11 @@ public final class MemoryCosts {
         return 6 * length + Math.min(TREE_BYTES_PER_BYTE * length, MAX_JSON_TREE_BYTES);
     }
 
+    /** The handovers in an answer are held as strings, as the writer's buffers, and as the answer's bytes. */
+    static int ofHandovers(int length) {
+        return 3 * length;
+    }
+
     static long ofXml(long length) {
         return 3 * length + Math.min(TREE_BYTES_PER_BYTE * length, MAX_XML_TREE_BYTES);
     }

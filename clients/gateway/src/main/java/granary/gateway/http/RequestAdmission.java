@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
@@ -41,6 +42,7 @@ public final class RequestAdmission {
     private final ConnectionTable connections;
     private final AccessLog log;
     private final DiskReserve disk;
+    private final IntSupplier handoverChars;
     private final MemoryBudget memory = new MemoryBudget(MemoryCosts.BUDGET_BYTES);
     private final FairConcurrencyLimit roomInQueues = new FairConcurrencyLimit(MAX_QUEUED);
     private final RefusalPause refusals = new RefusalPause();
@@ -57,12 +59,15 @@ public final class RequestAdmission {
         void serve(ApiCall call) throws IOException, InterruptedException, TimeoutException;
     }
 
+    /** @param handoverChars gives the length of the handovers that every receipt and draft now carries */
     public RequestAdmission(
             Authenticator authenticator,
             OriginPolicy browsers,
             ConnectionTable connections,
             AccessLog log,
-            DiskReserve disk) {
+            DiskReserve disk,
+            IntSupplier handoverChars) {
+        this.handoverChars = handoverChars;
         this.disk = disk;
         this.authenticator = authenticator;
         this.browsers = browsers;
@@ -105,11 +110,14 @@ public final class RequestAdmission {
                 throw Problem.BUSY.because(
                         "this caller has its share of the " + requestClass.atOnce + " served at once");
             }
+            int carried = handoverChars.getAsInt();
             long beganNanos = System.nanoTime();
-            try (var share = new RequestShare(caller.name(), memory, requestClass.baseBytes, owners)) {
+            try (var share = new RequestShare(
+                    caller.name(), memory, requestClass.baseBytes + MemoryCosts.ofHandovers(carried), owners)) {
                 connections.beginServing(connection);
                 share.hold(0);
-                var call = new ApiCall(context, requestClass.maxBodyBytes, share, List.of(parameters), this, notes);
+                var call = new ApiCall(
+                        context, requestClass.maxBodyBytesWith(carried), share, List.of(parameters), this, notes);
                 notes.acceptQuery();
                 if (!isUnrevoked(context, requestClass, call::timeLeft)) {
                     throw Problem.NO_TOKEN.because("that token is revoked");

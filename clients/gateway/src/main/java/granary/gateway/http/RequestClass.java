@@ -45,6 +45,11 @@ public enum RequestClass {
         this.baseBytes = baseBytes;
     }
 
+    /** A draft comes back with the handovers that it was given. */
+    int maxBodyBytesWith(int handoverChars) {
+        return maxBodyBytes + (this == DRAFTING || this == SIGNING_DRAFTS ? handoverChars : 0);
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT);

@@ -22,7 +22,8 @@ class RequestAdmissionTest {
                     new OriginPolicy(Set.of(), Set.of()),
                     new ConnectionTable(1),
                     log,
-                    new DiskReserve(() -> 1000));
+                    new DiskReserve(() -> 1000),
+                    () -> 0);
             var caller = new ApiCaller("payroll", TokenGrant.unlimited(Permission.SIGN));
 
             assertThatExceptionOfType(ProblemException.class)

@@ -35,7 +35,8 @@ class ResponseBodyTest {
                 new OriginPolicy(Set.of(), Set.of()),
                 new ConnectionTable(8),
                 log,
-                new DiskReserve(() -> Long.MAX_VALUE));
+                new DiskReserve(() -> Long.MAX_VALUE),
+                () -> 0);
         server = Javalin.create(javalin -> {
             new ErrorMapper().addTo(javalin, () -> Duration.ofSeconds(1));
             javalin.routes.get("/{kind}", admission.admit(RequestClass.PUBLIC, ResponseBodyTest::serve));

@@ -28,6 +28,11 @@ public final class HandoverFile {
         return json;
     }
 
+    /** Returns how much the handovers add to the text of a receipt or a draft of that epoch. */
+    public static int charsIn(Epoch epoch) {
+        return 2 * CharteredEpoch.bytesOfHandoversTo(epoch);
+    }
+
     /** Returns the verifier that also knows the file's handovers. Throws {@link MalformedException} unless they all hold. */
     public static Verifier read(String json, Verifier verifier) {
         JsonNode file = ProofJson.parse(json);

@@ -18,6 +18,7 @@ public final class CharteredEpoch extends Epoch {
     private final Terms terms;
     private final Hash charterHash;
     private final List<Epoch> history;
+    private final int handoverBytes;
 
     CharteredEpoch(Epoch previous, Handover handover) {
         this(previous, handover, handover.charter().terms());
@@ -28,6 +29,7 @@ public final class CharteredEpoch extends Epoch {
         this.genesis = previous.genesis();
         this.handover = handover;
         this.terms = terms;
+        handoverBytes = bytesOfHandoversTo(previous) + handover.encode().length;
         charterHash = handover.charter().hash();
         history = Stream.concat(previous.history().stream(), Stream.of(this)).toList();
     }
@@ -43,6 +45,11 @@ public final class CharteredEpoch extends Epoch {
                 .skip(1)
                 .map(later -> ((CharteredEpoch) later).handover)
                 .toList();
+    }
+
+    /** The length of those handovers together, when they are encoded. */
+    public static int bytesOfHandoversTo(Epoch epoch) {
+        return epoch instanceof CharteredEpoch later ? later.handoverBytes : 0;
     }
 
     public Handover handover() {
