@@ -53,6 +53,7 @@ class AmendIT {
                             .asLong())
                     .isEqualTo(2);
 
+            Files.delete(granary.dir().resolve("directory"));
             aSuccessorsSettingsAreItsOwn(granary);
             itResumesThoughAnotherProgramHasANewcomersPort(ledger);
             granary.run("transfer --from 190 --to 191 --amount 7 --receipt ~/new.json")

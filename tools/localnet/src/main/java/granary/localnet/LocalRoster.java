@@ -24,8 +24,8 @@ final class LocalRoster {
     LocalRoster(NetworkFolder folder, Genesis genesis) {
         this.folder = folder;
         directory = DirectorySource.besideGenesis(genesis, folder.genesis()).directory();
-        if (directory.amendment().isPresent()) {
-            // The command that submitted it may have been interrupted before the handover came.
+        if (directory.isEmpty() || directory.amendment().isPresent()) {
+            // The file may have been lost, or its writer interrupted before the handover came.
             for (NodeHome home : folder.homes()) {
                 directory = DirectoryFile.readIfThere(home.files().keptDirectoryFile(), directory);
             }
