@@ -1,5 +1,6 @@
 package granary.localnet;
 
+import granary.execution.HeapRequirement;
 import granary.execution.index.IndexMode;
 import granary.member.charter.AmendmentDraft;
 import granary.member.charter.Newcomer;
@@ -16,6 +17,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Terms;
 import granary.protocol.membership.Directory;
 import granary.runtime.DirectoryFile;
 import granary.runtime.KeyFile;
@@ -145,10 +147,13 @@ public final class LocalAmendment {
         List<NodeHome> newcomers = roster.homesOf(Role.NEWCOMER);
         network.processes().onKeysMade(newcomers);
         starter.accept(newcomers);
-        int perSecond = draft.charter().terms().capacity().perSecond();
-        if (pending.epoch().history().stream()
-                .allMatch(earlier -> earlier.capacity().perSecond() < perSecond)) {
-            enlargeHeaps();
+        Epoch present = pending.epoch();
+        Terms next = draft.charter().terms();
+        if (HeapRequirement.atMost(present, next).mebibytes()
+                > HeapRequirement.atMost(present, present.terms()).mebibytes()) {
+            enlargeHeaps(present.execution().seated().stream()
+                    .filter(seat -> next.seat(seat).key().equals(present.keyOf(seat)))
+                    .toList());
         }
         awaitHandover(draft.charter(), newcomers);
         discard(roster.strays());
@@ -189,8 +194,8 @@ public final class LocalAmendment {
     }
 
     /** A JVM's heap is fixed when it starts, and an executor signs <i>ready</i> only if its own is large enough for the charter. */
-    private void enlargeHeaps() {
-        for (NodeId executor : network.epoch().execution().nodes()) {
+    private void enlargeHeaps(List<NodeId> staying) {
+        for (NodeId executor : staying) {
             if (network.process(executor).isPresent()) {
                 progress.accept("Restarting " + executor + " with a larger heap.");
                 network.stop(List.of(executor));
