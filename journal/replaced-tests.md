@@ -1259,7 +1259,8 @@ A model that wrote none of these changes read their diffs. It ran no planted bug
 
 ## Two checks of nemesis that objected to the truth
 
-No second reader has checked these yet. Neither run was repeated for them.
+Neither run was repeated for them. A second reader, a model that wrote neither, found both old demands wrong, and the new ones right by P65, with two remarks.
+A newcomer is recorded as a harm to its seat's disk, so that seat's later claims of a lost disk pass too. And `/ready` can be 200 while no payment can be stored.
 
 - *ready-is-true* demanded 503 after 31 s without any layer's quorum. But empty blocks are sealed without storage, and the record had reads under seals a third of a second old.
   While only storage lacks its quorum, 200 now needs a block of the last 31 s in the record. For the other layers nothing changed.

@@ -1,0 +1,57 @@
+# Attempts on epochs
+
+A model that had written none of step 1 read it for ways to lose a transfer or a piece, to get a wrong answer or a second payment, to have a forged proof accepted, or to halt the ledger for good.
+It then tried the likeliest, in the simulator and on one small network of real processes, which went through nine epochs.
+
+**Nothing was lost, paid twice or wrongly answered.** The boundary itself held. All seven bugs lay around it, mostly in older code that still took genesis for the present.
+
+| Bug | What happened |
+|---|---|
+| [B950](bugs/B950-recovery-under-the-founders-committees.md) | After an expulsion or a resizing, halted ordering could never be recovered |
+| [B951](bugs/B951-charter-for-an-ended-epoch.md) | A member could sign a charter for an epoch that had begun |
+| [B952](bugs/B952-draft-that-could-never-be-pending.md) | An urgent draft could not overtake a long-lived amendment |
+| [B953](bugs/B953-index-setting-in-the-leavers-folder.md) | A setting went to the leaver's folder |
+| [B954](bugs/B954-local-network-without-its-directory.md) | A local network was unusable without its `directory` |
+| [B955](bugs/B955-handovers-outgrow-the-gateways-limits.md) | Handovers outgrew the gateway's limits |
+| [B956](bugs/B956-amend-waits-for-larger-heaps.md) | `amend` never finished adding an executor |
+
+## What held on real processes
+
+| Attempt | Result |
+|---|---|
+| Replace all storage nodes at once, and delete the leavers | `audit` replays everything |
+| Pause `pay` of 30,000 rows and the gateway, while two epochs replace every orderer and executor and three storage nodes | Both go on. The payee gets exactly 30,000, and a second run sends nothing |
+| Wipe all five orderers in epoch 4, with two of seven executors down | Recovered, once B950 was fixed. The next amendment is enacted seconds later |
+| Kill `amend` at its start, and just after a handover. Then `down` and `up` | The leavers start again and retire. The next amendment leaves no stray key or process |
+| Lower the capacity to 45, and raise it again | Transfers settle in both epochs |
+| Too many vacancies, a fifth storage node, a gap in the seats, capacities of 0 and 44, a lapsed charter, one for a past epoch | Each is refused with its reason |
+| An amendment's file cut short, altered, or padded to 80 MB | Each is refused with its reason |
+| `verify` of receipts from epochs 0 and 9, with genesis alone and with the directory | Genuine. The directory makes the first historic |
+
+## What held in the simulator
+
+`UnluckyAmendmentTest` has what the chaos runs leave out. Each case runs under load, deletes the leavers as they retire, and ends by replaying the ledger from storage. All but the first passed with twelve seeds, of which the test keeps three.
+
+- A rival amendment comes in the last milliseconds before the first one's opening block is final. The first two versions of this case proved little, since the same rival always won.
+- Every newcomer loses power as the opening block becomes final. One leaver of each layer is lost for good, and the others lose power too.
+- Every node is replaced three times without a pause, and one of each layer is then wiped.
+- A whole machine goes back two epochs, with its vote mark and its directory.
+
+## Retired keys
+
+These were only read, and no new forgery was run. `docs/vectors/epochs.csv` and `FalseHistoryTest` already hold each one that came to mind.
+
+| Guess | Why it fails |
+|---|---|
+| A statement's later entry has a seal of its own, which might escape the check of the epoch | The Java client refuses such a page, and a file is as historic as its oldest seal |
+| A false key log, or a false floor, from before the handover | Both wait for the same check of the epoch as an outcome does |
+| An expiry signed by executors whose epoch ended within the id's window | It waits for a sign that the epoch outlasted the window. TypeScript in epoch 0 cannot tell, as `SECURITY.md` says |
+| A false snapshot or chain for a newcomer or the audit | Snapshots need a present seal, and old blocks hang from the next opening block |
+| An old seal that makes holders delete pieces | Only the present executors count |
+
+## Left as it is
+
+- **Each single payment's answer from a gateway grows by about 28 kB with every epoch,** because its `receipt` carries all the handovers. That keeps it checkable with genesis alone, and will cost much of the gateway's rate.
+  Bulks do not grow. A caller that has the handovers should be able to say so.
+- A node that has once said *complete* says so until it restarts, even if its scrubber then finds a loss. It counts as one of the f faults meanwhile.
+- A thief of a node's key can sign an address with the highest serial number, after which `node move` has no effect. The cure for a stolen key is to expel it.
