@@ -70,7 +70,7 @@ The log takes as much disk as an orderer's chain. `HeapRequirement` allows 256 M
 
 ### On one machine
 
-These are real processes at 31/60/13, on 32 AMD EPYC cores with only AVX2, in the order in which they ran. [The commands](../docs/performance.md#what-payment-keys-and-the-echo-cost) are in the manual.
+These are real processes at 31/60/13, on 32 AMD EPYC cores with only AVX2, in the order in which they ran. [The commands](figures-of-0.2.0.md#what-payment-keys-and-the-echo-cost) are with the summary.
 The later commits have payment keys too, which this load does not use. Every transfer was saved, with no violation. 9fc37213 does not count late transfers.
 
 | A second | Commit | Median, ms | Worst p99 | Late in a million | In own lanes | Cores: ordering, storage, execution, clients |

@@ -46,7 +46,7 @@ object, so a look-up could read the old cursor and the new, empty store. Now a v
 
 ## What payers see
 
-These are all the runs behind [the manual's figures](../docs/performance.md#what-payment-keys-and-the-echo-cost), on 4/4/4 and 32 AMD EPYC cores with only AVX2. The commits ran by turns.
+These are all the runs behind [the summary](figures-of-0.2.0.md#what-payment-keys-and-the-echo-cost), on 4/4/4 and 32 AMD EPYC cores with only AVX2. The commits ran by turns.
 Every payment settled, and every balance was right.
 
 | | 9fc37213 | aea826ea |

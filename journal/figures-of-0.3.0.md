@@ -1,0 +1,43 @@
+# The figures of 0.3.0
+
+These are all the runs behind [Performance](../docs/performance.md), which has the commands. They are in the order in which they ran, on virtual machines of 32 AMD EPYC cores with only AVX2.
+"Host wait" is how long the virtual processors waited for their host, in all.
+
+## 15,000 a second, and a burst of 40,000
+
+The load was 15,000 a second for 80 s, but 40,000 from 40 to 50 s. 9fc37213 has no `--keyed`, so it did less for each transfer. Waits are in ms, by due time, from `transfers.csv`.
+
+| | 9fc37213 | f0e73a78 | 9fc37213 | f0e73a78 | 9fc37213 | f0e73a78 |
+|---|---:|---:|---:|---:|---:|---:|
+| Host wait, s | 71.4 | 45.1 | 4.0 | 2.2 | 1.2 | 8.3 |
+| 0 to 40 s: median | | 180 | 893 | 172 | 719 | 172 |
+| Worst p99 | | 364 | 2,512 | 294 | 2,792 | 289 |
+| 40 to 50 s: median | | 4,614 | 5,429 | 4,516 | 5,790 | 4,063 |
+| Worst p99 | | 19,852 | 17,297 | 17,870 | 17,307 | 16,013 |
+| 50 to 80 s: median | | 1,069 | 1,423 | 969 | 1,352 | 800 |
+| Worst p99 | | 19,525 | 16,435 | 17,800 | 17,195 | 15,555 |
+| Saved a second, 40 to 45 s | 10,540 | 10,891 | 15,766 | 13,583 | 13,266 | 13,586 |
+| 45 to 50 s | 10,665 | 28,551 | 21,078 | 22,017 | 20,494 | 28,893 |
+| 50 to 55 s | 26,747 | 28,421 | 30,950 | 34,095 | 31,908 | 31,808 |
+| 55 to 60 s | 24,723 | 26,273 | 29,509 | 26,384 | 30,630 | 24,947 |
+| The burst's last transfer was saved at, s | | 69.6 | 66.5 | 67.6 | 67.3 | 65.9 |
+| Backlog gone: the last save after a wait of over 2 s | | 77.9 | 75.5 | 74.9 | 75.7 | 69.9 |
+| Each second's p99 is under 500 ms from | | not by 80 | not by 80 | 78 | not by 80 | 75 |
+| The last second: median; p99 | | 666; 1,011 | 844; 1,305 | 171; 257 | 900; 1,205 | 157; 212 |
+| Late in a million | | 355,341 | 359,554 | 338,900 | 374,409 | 317,806 |
+| Over 5 s | | 229,049 | 310,583 | 215,595 | 327,636 | 161,675 |
+| Blocks a second | | 7.9 | 5.0 | 8.0 | 5.3 | 8.3 |
+| Cores: ordering | | 6.9 | 8.2 | 6.8 | 8.2 | 6.7 |
+| Storage | | 5.3 | 5.6 | 5.4 | 5.5 | 5.3 |
+| Execution | | 10.3 | 10.6 | 10.2 | 10.6 | 10.1 |
+| Clients | | 3.2 | 2.8 | 3.1 | 2.9 | 3.1 |
+
+A limit of 240 s cut off the first run as its load ended, with 103,790 transfers waiting. Its rates are from its progress lines, and its answers were not checked.
+Each of the others saved all 1,451,089 transfers, with no violation and every balance checked.
+
+- **The first phase is not a clean 15,000 a second.** The warm-up climbs to 40,000, which overloads both commits. 9fc37213 never came back from that, and f0e73a78 had by time 0.
+  But 9fc37213 also [took 1.1 s at this rate](echo.md#on-one-machine) after a warm-up to only 15,000.
+- **The burst still begins with a dip.** In its first 5 s less is saved than before it. [The likely causes](no-cliff.md#what-is-left) were not profiled again.
+- **The busiest rate has not risen.** Both commits clear a backlog at about 30,000 a second, the later one with payment keys. A run without keys was not made.
+- **The backlog's tail is slow.** From 60 s on about 20,000 a second or fewer were saved, though some transfers had waited over 10 s. We did not find out whose they were.
+- 822e7071, which changes how a crowd of lanes shares a block, came after these runs.
