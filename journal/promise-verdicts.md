@@ -1,5 +1,42 @@
 # The promises, checked on real processes
 
+## On `8abf96cc` to `64d3b868`, with the speed work and epochs
+
+A model that wrote none of those changes recorded and judged these runs. It did write the fixes of B941 and B942. All had 4/4/4 nodes and three gateways, on 32 cores at a load of up to 440.
+
+**No payment was lost or made twice, and no answer was wrong or stale.** *Held* means only that these runs did not break it.
+
+| Run | Commit | Options after `run --liars` | Result |
+|---|---|---|---|
+| A | `8abf96cc` | `--seed 9401 --minutes 6 --cuts`, both disasters, all ordeals | About 109,000 transactions. **It failed *ready-is-true*** |
+| B | `8abf96cc` | `--seed 9402 --minutes 5 --amend --ordeals none` | About 53,000, and 5 amendments. **It failed *no-exit*, *clean-logs* and *no-false-loss*** |
+| C | `b8b78a21` | `--seed 9403 --minutes 5 --cuts --clocks --amend --ballast 500 --roll wipe --ordeals overload,shared_reads` | About 71,000 and 270,000 of ballast, and 5 amendments. **It failed *no-false-loss*** |
+| D | `74f89243` | `--seed 9404 --minutes 5.5 --cuts --amend`, both disasters | **Ordering was never recovered,** so its payments were not replayed |
+
+- In B a lying executor crashed: [B940](bugs/B940-a-liar-that-crashes-after-the-first-epoch.md).
+- *ready-is-true* and *no-false-loss* were wrong, and [were replaced](replaced-tests.md#two-checks-of-nemesis-that-objected-to-the-truth). The kept records of A and C then passed every check.
+- In D the nemesis stopped a wiped orderer before it had learnt of epoch 1 again. The survey refuses such a report, and says to run the node and begin again, which the nemesis did not do. That is from the reports and the code, since the refusal's words were not recorded.
+
+| Promises | Verdict in A to C |
+|---|---|
+| P92 to P95 | Held through 10 amendments, of which two expelled a node and two replaced a whole layer. Too few signatures, and lies with retired keys, were not tried |
+| **P18, P94** | **Broken** by [B942](bugs/B942-a-gateway-that-missed-its-executors-leaving.md) until `74f89243`. An aimed try found it, and the storms did not. B783 did not come back in A |
+| P96 | Held in C, with executors that ran for a tenth of the time. The rate under overload was not judged |
+| P19, P83, P85, P86 | Held in A, which had neither early acknowledgements nor a later epoch |
+| Others that a check names | No check objected |
+| P11 to P13, P70, P71, P84, P87 to P91 | **Not checked.** There were no drills, no `--sql` and no run of seven |
+
+All eight new forgeries were caught, on B or C, and so were four of the two replaced checks. The other forgeries were not tried.
+
+| Aimed try | Result |
+|---|---|
+| The key cache's store takes unordered writes from seven threads, and its process halts, 11 times | No sampled key below the cursor was missing, among 8 million. That was before its write buffers had a filter |
+| A rekey and a payment at once, among requests that share their reads and have bad payers or no patience | Held. It is now the ordeal `shared_reads` |
+| The same bulks at two gateways, from 150 callers, under overload | Held. It is now the ordeal `overload` |
+| All executors are replaced while the gateway is paused | B942. With the fix, all 16 callers went on |
+
+Of the promises of `9fc37213`, none was dropped. Epochs gave three a condition that the changelog lacked, and now has: the bound on the wait (P19), who can connect (P47), and evidence (P77).
+
 ## On `e45380ca`, after the fixes of B800 to B845
 
 One run, started by an author of the payers' library, on 4/4/4 beside a whole CI run:
