@@ -12,10 +12,12 @@ A model that wrote none of those changes recorded and judged these runs. It did 
 | B | `8abf96cc` | `--seed 9402 --minutes 5 --amend --ordeals none` | About 53,000, and 5 amendments. **It failed *no-exit*, *clean-logs* and *no-false-loss*** |
 | C | `b8b78a21` | `--seed 9403 --minutes 5 --cuts --clocks --amend --ballast 500 --roll wipe --ordeals overload,shared_reads` | About 71,000 and 270,000 of ballast, and 5 amendments. **It failed *no-false-loss*** |
 | D | `74f89243` | `--seed 9404 --minutes 5.5 --cuts --amend`, both disasters | **Ordering was never recovered,** so its payments were not replayed |
+| E | `64d3b868` | `--seed 9404 --minutes 3.5 --cuts --amend --disaster wipe-ordering --ordeals shared_reads` | About 44,000, and 4 amendments. It passed, with a recovery of ordering in epoch 1 |
 
 - In B a lying executor crashed: [B940](bugs/B940-a-liar-that-crashes-after-the-first-epoch.md).
 - *ready-is-true* and *no-false-loss* were wrong, and [were replaced](replaced-tests.md#two-checks-of-nemesis-that-objected-to-the-truth). The kept records of A and C then passed every check.
 - In D the nemesis stopped a wiped orderer before it had learnt of epoch 1 again. The survey refuses such a report, and says to run the node and begin again, which the nemesis did not do. That is from the reports and the code, since the refusal's words were not recorded.
+  E had D's seed, and a nemesis that waits for the epoch. For lack of time it was shorter, and did not wipe the executors.
 
 | Promises | Verdict in A to C |
 |---|---|
