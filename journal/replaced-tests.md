@@ -1265,3 +1265,7 @@ A newcomer is recorded as a harm to its seat's disk, so that seat's later claims
 - *ready-is-true* demanded 503 after 31 s without any layer's quorum. But empty blocks are sealed without storage, and the record had reads under seals a third of a second old.
   While only storage lacks its quorum, 200 now needs a block of the last 31 s in the record. For the other layers nothing changed.
 - *no-false-loss* now lets a newcomer say that its vote mark is missing, on its first start and on the start after that was killed. It has none yet.
+
+## Wiped orderers in a later epoch
+
+No second reader has checked this yet. Before it stops wiped orderers for their reports, `nemesis` now waits until they are in the present epoch, as the survey demands. It waited only for their ports. The limit is unchanged.

@@ -61,7 +61,9 @@ class Disasters:
     def recover(self) -> None:
         """The steps of docs/operations.md. The last of them destroys the orderers' backups."""
         network = self.network
-        self.demand("wiped orderers start", lambda: all(network.ask_operator_port(node, "/ready")[0] for node in self.orderers))
+        # An orderer loses its directory with its mark, and the survey refuses a report from an earlier epoch.
+        epoch = max(network.metric(node, "epoch") or 0 for node in network.nodes)
+        self.demand("wiped orderers start", lambda: all(network.metric(node, "epoch") == epoch for node in self.orderers))
         reports, survey = [network.out / f"report-{node.replace(':', '-')}.json" for node in self.orderers], network.out / "survey.json"
         for node in self.orderers:
             network.processes[node].stop(signal.SIGTERM)
