@@ -1268,4 +1268,8 @@ A newcomer is recorded as a harm to its seat's disk, so that seat's later claims
 
 ## Wiped orderers in a later epoch
 
-No second reader has checked this yet. Before it stops wiped orderers for their reports, `nemesis` now waits until they are in the present epoch, as the survey demands. It waited only for their ports. The limit is unchanged.
+A second reader found this as strict. Before it stops wiped orderers for their reports, `nemesis` now waits until they are in the present epoch, as the survey demands. It waited only for their ports. The limit is unchanged.
+
+## The second judge of records
+
+`scripts/examine` is deleted, since `nemesis` makes its checks. That is weaker in one way: a full-size campaign is now judged only by `granary check`, which shares code with the ledger.
