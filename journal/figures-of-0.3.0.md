@@ -41,3 +41,46 @@ Each of the others saved all 1,451,089 transfers, with no violation and every ba
 - **The busiest rate has not risen.** Both commits clear a backlog at about 30,000 a second, the later one with payment keys. A run without keys was not made.
 - **The backlog's tail is slow.** From 60 s on about 20,000 a second or fewer were saved, though some transfers had waited over 10 s. We did not find out whose they were.
 - 822e7071, which changes how a crowd of lanes shares a block, came after these runs.
+
+## Replacing a third of each layer
+
+One run of 64d3b868, at 15,000 a second for 60 s. The 34 newcomers were started at 2 s, on the same 32 cores. Host wait was 149 s, with the minute of commands before it, and so the worst of all these runs.
+
+| Until, s | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 | 60 |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| Answered a second | 7,483 | 3,413 | 3,316 | 4,583 | 4,474 | 8,702 | 11,961 | 10,226 | 8,840 | 9,330 | 9,623 | 12,147 |
+
+At 60 s, 429,017 of 899,531 were waiting. The rate then stayed between 6,954 and 13,125, and 17,039 still waited at 100 s. **So some waited over 40 s, where the target is 2.**
+A limit of 260 s cut the run off while it read the balances. No answer was checked, and the output that was kept does not say whether or when the new epoch began.
+Cold newcomers that compile and catch up on a nearly full machine are the first suspect, but this run cannot tell them from the host or the boundary. A lower rate was not tried.
+
+## 100 a second
+
+One run of 64d3b868 saved all 966 transfers, with no violation, a median of 147 ms and a worst p99 of 315. Ordering took 5.99 cores, storage 4.00, execution 2.62 and the clients 0.67.
+It measured only 10 s after the default warm-up, so the compilers may still have been busy. 9fc37213 was not run beside it.
+
+## The ways in
+
+| Seconds | 9fc37213 | 64d3b868 | 9fc37213 | 64d3b868 | 9fc37213 | 64d3b868 |
+|---|---:|---:|---:|---:|---:|---:|
+| Host wait, with the other measurements of that turn | 9.3 | 149.1 | 1.6 | 1.2 | 0.6 | 3.4 |
+| `pay` of one row | 4.14 | 1.82 | 3.78 | 1.65 | 3.73 | 1.54 |
+| `pay` of 100,000 | 12.34 | 13.64 | 10.39 | 11.84 | 10.67 | 12.10 |
+| `transfer` | 3.37 | 1.53 | 2.61 | 1.24 | 2.77 | 1.32 |
+| `balance` | 3.05 | 1.23 | 2.22 | 1.18 | 2.33 | 1.02 |
+
+A line added to a copy of `measure-payers` timed `transfer`, straight after the large `pay`. The 1,000 balances that each run read were right.
+The fourth run was of all the ways, and all its 2,083,440 entries were right. Its statements took 3.18, 3.24 and 2.86 s.
+
+| Callers × transfers | A second | Median, ms | p99 | The gateway's µs each |
+|---|---:|---:|---:|---:|
+| 1 × 1 | 10 | 36 | 135 | 9,487 |
+| 256 × 1 | 2,173 | 104 | 209 | 796 |
+| 2,048 × 1 | 7,512 | 261 | 454 | 808 |
+| 8 × 100 | 2,005 | 400 | 418 | 189 |
+| 64 × 100 | 14,634 | 415 | 654 | 111 |
+| 256 × 100 | 24,454 | 969 | 1,281 | 128 |
+| 1,024 × 100 | 30,453 | 3,010 | 3,470 | 130 |
+
+256 callers of bulks got less than in [any run of 28fd7362](ways-in.md#measured), on another machine.
+`measure-payers start --keys 2000000 --steps 1` was cut off after about 70 s, before its first figure. So the rate of reading keys is not measured since [the cache's writes changed](quick-commands.md#a-large-pay-and-the-key-cache).
