@@ -5,6 +5,7 @@ import granary.cli.terminal.ExitCode;
 import granary.execution.ExecutionNode;
 import granary.runtime.SetupException;
 import granary.runtime.monitor.DefaultLogging;
+import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.TracePrinter;
 import granary.testbed.sim.chaos.ChaosRun;
 import granary.testbed.sim.chaos.RunReport;
@@ -67,7 +68,8 @@ public final class SimCommand extends BaseCommand implements Callable<Integer> {
         // Chaos runs fork ordering on purpose, and the alarms of simulated executors would look like failures.
         DefaultLogging.silence(ExecutionNode.class.getPackageName());
         if (load != null) {
-            LoadPlan plan = load.plan(seed == null ? 1 : seed);
+            LoadPlan plan = load.plan(
+                    seed == null ? 1 : seed, sizes == SizeDistribution.SMALL ? NetworkSize.SMALL : NetworkSize.FULL);
             return load.searchSeconds == null ? measure(plan) : search(plan, load.searchSeconds, load.out);
         }
         if (seed == null) {
@@ -85,8 +87,8 @@ public final class SimCommand extends BaseCommand implements Callable<Integer> {
     }
 
     private int measure(LoadPlan plan) {
-        if (runs != 1 || sizes != SizeDistribution.MIXED) {
-            throw new SetupException("--load is for a single run at full size, so it takes neither --runs nor --size");
+        if (runs != 1 || sizes == SizeDistribution.BETWEEN) {
+            throw new SetupException("--load is for a single run, of the size small or full");
         }
         var run = new LoadRun(plan);
         if (trace) {

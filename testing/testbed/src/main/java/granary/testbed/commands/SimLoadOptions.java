@@ -4,12 +4,15 @@ import granary.localnet.NetworkPlan;
 import granary.protocol.genesis.Capacity;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
+import granary.testbed.bench.load.LoadShape;
+import granary.testbed.bench.load.ZipfSampler;
 import granary.testbed.link.LinkConditions;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Costs;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.load.LoadPlan;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,11 +23,23 @@ final class SimLoadOptions {
             names = "--load",
             required = true,
             paramLabel = "N",
-            description = "Transfers a second, from 45 members to 31/60/13 nodes.")
+            description = "Transfers a second, from 45 members to 31/60/13 nodes, or to 4/4/4 with --size small.")
     int rate;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "How long the load lasts (default: 40).")
     int seconds = 40;
+
+    @Option(
+            names = "--burst",
+            paramLabel = "AT:SECONDS:RATE",
+            description = "Another rate for a while. May be repeated.")
+    List<String> bursts = new ArrayList<>();
+
+    @Option(
+            names = "--popularity",
+            paramLabel = "zipf|uniform",
+            description = "Members' shares, as in bench (default: uniform).")
+    ZipfSampler.Law popularity = ZipfSampler.Law.UNIFORM;
 
     @Option(
             names = "--drain",
@@ -96,7 +111,7 @@ final class SimLoadOptions {
     @Nullable
     Path out;
 
-    LoadPlan plan(long seed) {
+    LoadPlan plan(long seed, NetworkSize size) {
         LinkConditions link = LinkConditions.parse(links);
         try {
             var hardware = new Hardware(
@@ -107,16 +122,18 @@ final class SimLoadOptions {
                     sharing());
             return new LoadPlan(
                     seed,
-                    NetworkSize.FULL,
+                    size,
                     hardware,
                     signing == NetworkPlan.Signing.EACH ? Costs.SIGNING_EACH : Costs.SIGNING_SHARED,
                     rate,
                     seconds,
                     weight,
                     drainSeconds,
-                    faults == null ? List.of() : FaultFile.read(faults, NetworkSize.FULL::of),
+                    faults == null ? List.of() : FaultFile.read(faults, size::of),
                     powerLoss,
-                    dispersers);
+                    dispersers,
+                    bursts.stream().map(LoadShape.Burst::parse).toList(),
+                    popularity);
         } catch (IllegalArgumentException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }

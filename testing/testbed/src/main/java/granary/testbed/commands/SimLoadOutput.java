@@ -24,6 +24,8 @@ record SimLoadOutput(LoadReport report) {
         json.put("worst_p99_ms", finite(report.worst().p99Millis()));
         json.put("worst_member", report.worst().member());
         json.put("worst_from_s", report.worst().fromSeconds());
+        json.put("max_ms", finite(report.waits().maxMillis()));
+        json.put("within_reservations", report.late().json());
         json.put("transaction_bytes", report.transactionBytes());
         json.put("dispersed_bytes", report.dispersedBytes());
         json.put(
@@ -68,7 +70,7 @@ record SimLoadOutput(LoadReport report) {
         report.usage()
                 .forEach((layer, usage) -> text.append("%-9s %5.1f cores, %6.1f MB/s sent%n"
                         .formatted(layer, usage.cores(), usage.sentMegabytesPerSecond())));
-        return text
+        return text + report.late().forPeople() + "\n"
                 + "Saved %,d of %,d. Median %,.0f ms. Worst p99 %,.0f ms (member %d, from %d s). Dispersed %.2f times the transfers' bytes."
                         .formatted(
                                 report.saved(),

@@ -47,7 +47,7 @@ public record LoadShape(double rate, double seconds, List<Burst> bursts, List<Du
         }
     }
 
-    double rateAt(double atSeconds) {
+    public double rateAt(double atSeconds) {
         return bursts.reversed().stream()
                 .filter(burst -> burst.atSeconds() <= atSeconds && atSeconds < burst.endSeconds())
                 .findFirst()
@@ -56,7 +56,7 @@ public record LoadShape(double rate, double seconds, List<Burst> bursts, List<Du
     }
 
     /** The next moment at which the rate may change or a dump is due, or else the end. */
-    double nextChangeAfter(double atSeconds) {
+    public double nextChangeAfter(double atSeconds) {
         double next = seconds;
         for (Burst burst : bursts) {
             next = burst.atSeconds() > atSeconds ? Math.min(next, burst.atSeconds()) : next;

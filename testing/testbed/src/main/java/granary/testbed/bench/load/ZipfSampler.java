@@ -9,7 +9,20 @@ public final class ZipfSampler {
     public enum Law {
         /** With exponent 1: the account of rank k is drawn 1/k as often as the first. */
         ZIPF,
-        UNIFORM
+        UNIFORM;
+
+        /** Returns how many times an equal share of the draws fall on the member's accounts. */
+        public double factorOf(int member, int accounts) {
+            return this == UNIFORM ? 1 : MEMBERS * drawsOf(member + 1, MEMBERS, accounts) / drawsOf(1, 1, accounts);
+        }
+
+        private static double drawsOf(int firstRank, int step, int accounts) {
+            double sum = 0;
+            for (int rank = firstRank; rank <= accounts; rank += step) {
+                sum += 1.0 / rank;
+            }
+            return sum;
+        }
     }
 
     private static final int MEMBERS = NetworkPlan.MEMBERS;

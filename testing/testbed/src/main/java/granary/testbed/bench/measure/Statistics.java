@@ -1,6 +1,7 @@
 package granary.testbed.bench.measure;
 
 import granary.localnet.NetworkPlan;
+import granary.protocol.genesis.Capacity;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -115,13 +116,20 @@ public final class Statistics {
 
     /** The share of sends that had no outcome within two seconds of being due. */
     public double latePerMillion() {
-        return slowerThan(2 * SECOND_MICROS)
+        return slowerThan(LateTransfers.LATE_MICROS)
                 * 1e6
                 / Math.max(1, rows().filter(this::hasWait).count());
     }
 
     public long overFiveSeconds() {
-        return slowerThan(5 * SECOND_MICROS);
+        return slowerThan(LateTransfers.REJECTED_MICROS);
+    }
+
+    public LateTransfers lateWithin(Capacity capacity) {
+        var late = new LateTransfers(capacity);
+        rows().filter(this::hasWait)
+                .forEach(row -> late.add(log.load().member(row), log.dueMicros(row), log.latencyMicros(row), 1));
+        return late;
     }
 
     /** Steps of one second, or of several if the run was long. */

@@ -3,6 +3,7 @@ package granary.testbed.bench.report;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.LieFault;
 import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.measure.LateTransfers;
 import granary.testbed.bench.measure.Latencies;
 import granary.testbed.bench.measure.ReadRecord;
 import granary.testbed.bench.measure.Statistics;
@@ -18,6 +19,7 @@ import java.util.SortedMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -41,6 +43,7 @@ public final class Summary {
     private final Statistics.Worst worst;
     private final List<Latencies> byMember;
     private final double longestGapMillis;
+    private final LateTransfers late;
 
     /** How often liars told a lie, and how often others blamed somebody for what that lie does. */
     record LieCount(String name, long told, long caught) {}
@@ -67,6 +70,7 @@ public final class Summary {
                 .orElseThrow();
         byMember = statistics.byMember();
         longestGapMillis = statistics.longestGapMillis(measured.endMicros());
+        late = statistics.lateWithin(run.genesis().capacity());
     }
 
     public List<String> violations() {
@@ -111,6 +115,7 @@ public final class Summary {
                         Units.millis(latencies.maxMillis()),
                         Units.millis(longestGapMillis),
                         Units.millis(readLatencies.p99Millis())));
+        lines.add(late.forPeople());
         trades.ifPresent(measured -> lines.add("Trades: %,d of %,d settled; median %s, worst member's p99 %s."
                 .formatted(
                         measured.outcomes().getOrDefault("settled", 0),
@@ -258,6 +263,7 @@ public final class Summary {
                 .put("load_machines", run.machines().count())
                 .put("clock_skew_ms", number(run.machines().skewMicros() / 1000.0))
                 .put("balances_checked", hasBalances());
+        json.set("within_reservations", JsonMapper.shared().valueToTree(late.json()));
         statistics.outcomes().forEach(json.putObject("outcomes")::put);
         ArrayNode members = json.putArray("member_p99_ms");
         byMember.forEach(member -> members.add(number(member.p99Millis())));

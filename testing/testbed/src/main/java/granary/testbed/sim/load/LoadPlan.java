@@ -3,6 +3,8 @@ package granary.testbed.sim.load;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.bench.fault.PlannedFault;
+import granary.testbed.bench.load.LoadShape;
+import granary.testbed.bench.load.ZipfSampler;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Costs;
 import granary.testbed.sim.cost.Hardware;
@@ -16,6 +18,7 @@ import java.util.List;
  * @param drainSeconds how long after the load has ended an answer is still waited for
  * @param powerLoss whether {@code kill} cuts the power, which loses what was not synced and closes no connection
  * @param dispersers how many storage nodes disperse for the members. With none, every member uses its own lane
+ * @param popularity of the benchmark's accounts, from which each member's share of the rate follows
  */
 public record LoadPlan(
         long seed,
@@ -28,7 +31,9 @@ public record LoadPlan(
         int drainSeconds,
         List<PlannedFault> faults,
         boolean powerLoss,
-        int dispersers) {
+        int dispersers,
+        List<LoadShape.Burst> bursts,
+        ZipfSampler.Law popularity) {
     public static final int TRANSFER_BYTES = 500;
     public static final int MAX_WEIGHT = Transaction.MAX_BYTES / TRANSFER_BYTES;
     public static final int USUAL_WEIGHT = 1;
@@ -36,6 +41,7 @@ public record LoadPlan(
 
     public LoadPlan {
         faults = List.copyOf(faults);
+        bursts = List.copyOf(bursts);
         if (dispersers < 0) {
             throw new IllegalArgumentException("the number of dispersers cannot be negative");
         }
@@ -58,35 +64,132 @@ public record LoadPlan(
                 USUAL_DRAIN_SECONDS,
                 List.of(),
                 false,
-                Capacity.STANDARD_DISPERSERS);
+                Capacity.STANDARD_DISPERSERS,
+                List.of(),
+                ZipfSampler.Law.UNIFORM);
     }
 
     public LoadPlan withSeed(long other) {
         return new LoadPlan(
-                other, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
+                other,
+                size,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                weight,
+                drainSeconds,
+                faults,
+                powerLoss,
+                dispersers,
+                bursts,
+                popularity);
     }
 
     public LoadPlan withSize(NetworkSize other) {
         return new LoadPlan(
-                seed, other, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, dispersers);
+                seed,
+                other,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                weight,
+                drainSeconds,
+                faults,
+                powerLoss,
+                dispersers,
+                bursts,
+                popularity);
     }
 
     public LoadPlan withWeight(int other) {
         return new LoadPlan(
-                seed, size, hardware, costs, rate, seconds, other, drainSeconds, faults, powerLoss, dispersers);
+                seed,
+                size,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                other,
+                drainSeconds,
+                faults,
+                powerLoss,
+                dispersers,
+                bursts,
+                popularity);
     }
 
     public LoadPlan withDrainSeconds(int other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, other, faults, powerLoss, dispersers);
+        return new LoadPlan(
+                seed,
+                size,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                weight,
+                other,
+                faults,
+                powerLoss,
+                dispersers,
+                bursts,
+                popularity);
     }
 
     public LoadPlan withFaults(List<PlannedFault> other) {
         return new LoadPlan(
-                seed, size, hardware, costs, rate, seconds, weight, drainSeconds, other, powerLoss, dispersers);
+                seed,
+                size,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                weight,
+                drainSeconds,
+                other,
+                powerLoss,
+                dispersers,
+                bursts,
+                popularity);
     }
 
     public LoadPlan withDispersers(int other) {
-        return new LoadPlan(seed, size, hardware, costs, rate, seconds, weight, drainSeconds, faults, powerLoss, other);
+        return new LoadPlan(
+                seed,
+                size,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                weight,
+                drainSeconds,
+                faults,
+                powerLoss,
+                other,
+                bursts,
+                popularity);
+    }
+
+    public LoadPlan withTraffic(ZipfSampler.Law law, LoadShape.Burst... others) {
+        return new LoadPlan(
+                seed,
+                size,
+                hardware,
+                costs,
+                rate,
+                seconds,
+                weight,
+                drainSeconds,
+                faults,
+                powerLoss,
+                dispersers,
+                List.of(others),
+                law);
+    }
+
+    LoadShape shape() {
+        return new LoadShape(rate, seconds, bursts, List.of());
     }
 
     Capacity capacity() {

@@ -1,5 +1,6 @@
 package granary.testbed.sim.load;
 
+import granary.testbed.bench.measure.LateTransfers;
 import granary.testbed.bench.measure.Latencies;
 import granary.testbed.bench.measure.Statistics;
 import java.util.List;
@@ -20,6 +21,7 @@ public record LoadReport(
         long offered,
         long saved,
         Latencies waits,
+        LateTransfers late,
         Statistics.Worst worst,
         List<Statistics.Step> timeline,
         long transactionBytes,

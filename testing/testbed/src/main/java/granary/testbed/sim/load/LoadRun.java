@@ -181,6 +181,7 @@ public final class LoadRun {
                 honest.offered() * plan.weight(),
                 honest.saved() * plan.weight(),
                 honest.waits(),
+                honest.lateWithin(plan.capacity(), plan.weight()),
                 honest.worst(),
                 honest.timeline(world.elapsedMicros() - ZERO_AT_MILLIS * 1000, plan.weight()),
                 log.offered() * plan.transactionBytes(),

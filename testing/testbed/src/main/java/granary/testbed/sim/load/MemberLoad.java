@@ -8,6 +8,7 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import granary.testbed.bench.load.LoadShape;
 import granary.testbed.byzantine.ByzantineInterceptor;
 import granary.testbed.sim.SimClient;
 import granary.testbed.sim.SimWorld;
@@ -24,7 +25,11 @@ final class MemberLoad {
     /** It is for the run to give up on a transfer, never for the client. */
     private static final long TIMEOUT_MILLIS = 86_400_000;
 
+    /** Members send the shares that they would in a benchmark with so many accounts. */
+    private static final int BENCH_ACCOUNTS = 2_000_000;
+
     private final SimWorld world;
+    private final LoadShape shape;
     private final LoadPlan plan;
     private final WorkMeter meter;
     private final WaitLog log;
@@ -48,7 +53,12 @@ final class MemberLoad {
         this.log = log;
         random = new SplittableRandom(world.random().nextLong());
         this.process = process;
-        meanGapMicros = 1e6 * LoadRun.MEMBERS * plan.weight() / plan.rate();
+        meanGapMicros = 1e6
+                * LoadRun.MEMBERS
+                * plan.weight()
+                / plan.rate()
+                / plan.popularity().factorOf(process.member(), BENCH_ACCOUNTS);
+        shape = plan.shape();
         memoBytes = plan.transactionBytes() - transaction(0).bytes().length();
     }
 
@@ -71,7 +81,7 @@ final class MemberLoad {
     }
 
     private void awaitArrival(long lastDueMicros) {
-        long dueMicros = lastDueMicros + Math.round(-meanGapMicros * StrictMath.log(1 - random.nextDouble()));
+        long dueMicros = after(lastDueMicros, -meanGapMicros * StrictMath.log(1 - random.nextDouble()));
         if (dueMicros < plan.seconds() * 1_000_000L) {
             world.after(Math.ceilDiv(zeroMicros + dueMicros - world.elapsedMicros(), 1000), () -> {
                 waiting.add(log.due(process.member(), dueMicros));
@@ -79,6 +89,19 @@ final class MemberLoad {
                 awaitArrival(dueMicros);
             });
         }
+    }
+
+    /** Returns when a gap ends that would be so long at the usual rate. It passes faster during a burst. */
+    private long after(long fromMicros, double gapMicros) {
+        double speed = shape.rateAt(fromMicros / 1e6) / shape.rate();
+        long changeMicros = Math.max(fromMicros + 1, Math.round(1e6 * shape.nextChangeAfter(fromMicros / 1e6)));
+        double passedMicros = speed * (changeMicros - fromMicros);
+        if (gapMicros < passedMicros) {
+            return fromMicros + Math.round(gapMicros / speed);
+        }
+        return changeMicros >= plan.seconds() * 1_000_000L
+                ? changeMicros
+                : after(changeMicros, gapMicros - passedMicros);
     }
 
     private void sendWhatFits() {

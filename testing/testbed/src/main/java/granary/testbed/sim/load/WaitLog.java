@@ -1,5 +1,7 @@
 package granary.testbed.sim.load;
 
+import granary.protocol.genesis.Capacity;
+import granary.testbed.bench.measure.LateTransfers;
 import granary.testbed.bench.measure.Latencies;
 import granary.testbed.bench.measure.Statistics;
 import granary.testbed.bench.measure.TransferLog;
@@ -64,6 +66,12 @@ final class WaitLog {
 
     Latencies waits() {
         return waitsOf(rows);
+    }
+
+    LateTransfers lateWithin(Capacity capacity, int weight) {
+        var late = new LateTransfers(capacity);
+        rows.forEach(row -> late.add(row.member, row.dueMicros, row.waitMicros(), weight));
+        return late;
     }
 
     Statistics.Worst worst() {
