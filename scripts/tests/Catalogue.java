@@ -121,6 +121,7 @@ final class Catalogue {
                 script("typescript", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 150, "scripts/check-typescript"),
                 script("readme", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 200, "scripts/check-readme"),
                 script("epochs", Part.Kind.SCRIPT, NETWORK_CORES, 200, "scripts/check-epochs"),
+                script("members", Part.Kind.SCRIPT, NETWORK_CORES, 200, "scripts/check-epochs members"),
                 script("lint", Part.Kind.SCRIPT, 1, 10, "scripts/lint"),
                 script("nemesis", Part.Kind.SCRIPT, NETWORK_CORES, 300, "scripts/check-under-faults"),
                 script("release", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 300, "scripts/check-release"));

@@ -82,6 +82,13 @@ export class Epoch {
     });
   }
 
+  /** The member that alone may open this number. A later member has one block of 2^44, and the founders take turns at the rest. */
+  openerOf(account: bigint): number {
+    const founders = this.#first.members.length;
+    const block = Number((account - 2n ** 52n) >> 44n);
+    return block >= founders && block < this.members.length ? block : Number(account % BigInt(founders));
+  }
+
   /** Verifies the handover that ends this epoch, and returns the next. */
   next(handover: ValueOf<typeof Handover>): Epoch {
     const { header, opening, vote } = handover;

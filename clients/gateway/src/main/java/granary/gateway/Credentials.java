@@ -1,9 +1,12 @@
 package granary.gateway;
 
 import granary.client.interbank.RouteFile;
+import granary.client.keys.Claimant;
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.KeyLog;
 import java.nio.file.Path;
 
 /**
@@ -14,4 +17,14 @@ import java.nio.file.Path;
  * @param routes the routes by which the gateway pays into other banks' money, and lets others pay
  */
 public record Credentials(
-        Genesis genesis, Path genesisFile, int member, Signer clientKey, Wallet wallet, RouteFile routes) {}
+        Genesis genesis,
+        Path genesisFile,
+        int member,
+        Signer clientKey,
+        PaymentSecret secret,
+        Wallet wallet,
+        RouteFile routes) {
+    Claimant claimant() {
+        return new Claimant(genesis, member, clientKey, secret, KeyLog.REQUESTS);
+    }
+}

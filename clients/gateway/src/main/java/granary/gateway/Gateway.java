@@ -104,12 +104,7 @@ public final class Gateway implements AutoCloseable {
                 .keptIn(config.directory())
                 .withContacts(config.contacts());
         var client = GranaryClient.connect(runtime, directory, credentials.member(), credentials.clientKey());
-        keys = new KeyLogs(
-                config.keyCache(),
-                keyLedger.apply(client),
-                credentials.genesis(),
-                credentials.member(),
-                credentials.clientKey());
+        keys = new KeyLogs(config.keyCache(), keyLedger.apply(client), credentials.claimant());
         var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
         var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
         var services = new GatewayServices(

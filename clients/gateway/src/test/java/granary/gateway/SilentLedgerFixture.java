@@ -1,6 +1,7 @@
 package granary.gateway;
 
 import granary.client.interbank.RouteFile;
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.gateway.http.Json;
 import granary.member.node.HostAndPort;
@@ -156,6 +157,7 @@ abstract class SilentLedgerFixture {
                 dir.resolve("genesis.json"),
                 0,
                 KEY,
+                PaymentSecret.of(genesis, KEY),
                 new Wallet() {
                     @Override
                     public Optional<Signer> signer(long account, PublicKey key) {

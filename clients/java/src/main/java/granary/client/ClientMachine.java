@@ -33,6 +33,7 @@ import granary.client.submit.RetryingSender;
 import granary.client.submit.SendWindow;
 import granary.client.submit.TransactionOutbox;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -108,7 +109,7 @@ public final class ClientMachine implements Machine {
     private RefusalReader refusals;
     private PresentHeight present;
 
-    /** @param memberKey the key that genesis names for the member. It signs the headers of the member's own batches */
+    /** @param memberKey the present client key of the member. It signs the headers of the member's own batches */
     public ClientMachine(Verifier verifier, int member, Signer memberKey, Host host) {
         this(verifier, member, memberKey, host, _ -> {});
     }
@@ -184,6 +185,10 @@ public final class ClientMachine implements Machine {
 
     /** Submits a transaction. One that is already pending or done gets the same outcome, height and position. */
     public void submit(Transaction transaction, long timeoutMillis, Consumer<Answer> answer) {
+        if (ClientId.isObserver(member)) {
+            answer.accept(new Answer.Invalid(transaction.key(), Fault.READ_ONLY));
+            return;
+        }
         if (transaction.body().networkTag() != networkTag) {
             answer.accept(new Answer.Invalid(transaction.key(), Fault.WRONG_NETWORK));
             return;

@@ -138,12 +138,12 @@ public final class ExecutionNode implements NodeMachine {
                 tuning.snapshots().stallMillis(),
                 seed -> Ledger.open(epoch, opening, seed));
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
-        var operators = new OperatorRequestHandler(epoch, host, archive, evidenceStore);
+        var operators = new OperatorRequestHandler(host, archive, evidenceStore);
         reports = new ExecutionReporter(epoch, host);
         voidBatches = new VoidBatchReporter(epoch, host.network());
         replicaContext =
                 new Replica.Context(host, tuning, reports, archive, index, chain, supply, reader, attestor, events);
-        earlyWatches = new EarlyWatches(epoch);
+        earlyWatches = new EarlyWatches();
         Supplier<Optional<Replica>> running = () -> Optional.ofNullable(replica);
         nodes = new NodeRouter(
                 host, epoch.timing(), chain, supply, attestor, stateSyncClient, repair, voidBatches, running);

@@ -33,7 +33,12 @@ record GreatestTerms(List<Terms> all) {
         return sumOverMembers((capacity, member) -> capacity.limitsOf(member).holds());
     }
 
-    int members() {
+    /** Counts the members and the observers, which have the same quotas. */
+    int clients() {
+        return (int) most(terms -> terms.members().size() + terms.observers().size());
+    }
+
+    private int members() {
         return (int) most(terms -> terms.members().size());
     }
 

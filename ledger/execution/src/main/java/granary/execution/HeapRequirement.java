@@ -114,7 +114,7 @@ public record HeapRequirement(
                 epoch.accounts().count() * LEAST_BYTES_PER_OPENING,
                 KeyWindow.mostBytes(timing, most.weightWithin(timing.idWindowMillis())),
                 unindexed,
-                most.members(),
+                most.clients(),
                 most.executors());
     }
 

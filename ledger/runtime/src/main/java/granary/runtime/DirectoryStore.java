@@ -1,6 +1,5 @@
 package granary.runtime;
 
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.DirectoryHost;
@@ -20,11 +19,11 @@ final class DirectoryStore {
     private final Links links;
     private volatile Directory stored;
 
-    DirectoryStore(DirectorySource source, PublicKey ownKey, Links links) {
+    DirectoryStore(Optional<Path> file, Roster first, Links links) {
         this.links = links;
-        file = source.file();
-        stored = source.directory();
-        links.follow(new Roster(source.directory(), ownKey));
+        this.file = file;
+        stored = first.directory();
+        links.follow(first);
     }
 
     DirectoryHost openFor(Incarnation incarnation) {

@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.membership.ClientMembership;
 import granary.protocol.membership.Directory;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -50,15 +51,9 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
         this.source = source;
         this.clientKey = clientKey.publicKey();
         incarnation = new Incarnation(loop, pools, this::end);
-        links = new Links(
-                loop,
-                source.directory().epoch(),
-                clientKey,
-                pools.handshakes(),
-                hooks.connections(),
-                metrics,
-                new Listener());
-        store = new DirectoryStore(source, clientKey.publicKey(), links);
+        var roster = Roster.ofClient(source.directory(), clientKey.publicKey());
+        links = new Links(loop, roster, clientKey, pools.handshakes(), hooks.connections(), metrics, new Listener());
+        store = new DirectoryStore(source.file(), roster, links);
     }
 
     /**

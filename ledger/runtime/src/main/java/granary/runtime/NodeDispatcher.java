@@ -5,6 +5,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Role;
 import granary.protocol.membership.NodeMembership;
+import granary.protocol.membership.Roster;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
@@ -71,7 +72,8 @@ final class NodeDispatcher implements LinkListener {
         this.self = identity.self();
         this.metrics = metrics;
         links = new Links(loop, identity.epoch(), identity.signer(), pools.handshakes(), hook, metrics, this);
-        directory = new DirectoryStore(source, identity.signer().publicKey(), links);
+        directory = new DirectoryStore(
+                source.file(), new Roster(source.directory(), identity.signer().publicKey()), links);
         peerPoll = new PeerStatusPoll(loop, links);
     }
 

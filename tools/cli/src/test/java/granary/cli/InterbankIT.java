@@ -98,6 +98,7 @@ class InterbankIT extends GatewayFixture {
                                 ledger.genesisFile(),
                                 member,
                                 ledger.clientKey(member),
+                                ledger.paymentSecret(member),
                                 ledger.wallet(),
                                 new RouteFile(terminal.dir())));
                 opened.add(started);

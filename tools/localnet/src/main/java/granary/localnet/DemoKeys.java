@@ -4,9 +4,13 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Derives every key of a local network from one secret. A real network's members each make and keep their own. */
 public final class DemoKeys {
@@ -34,9 +38,14 @@ public final class DemoKeys {
         return Ed25519.SCHEME.signer(accountSeed(number), known);
     }
 
-    /** Returns the key with which a member's clients connect. */
+    /** Returns the key with which a member's clients first connect. */
     public Signer memberClient(int member) {
         return Ed25519.SCHEME.signer(clientSeed(member));
+    }
+
+    /** Returns the client key that the charter of that epoch gives the member, if it gives it one. */
+    Signer laterClient(int member, long epoch) {
+        return Ed25519.SCHEME.signer(seed("client from epoch " + epoch, member));
     }
 
     public byte[] clientSeed(int member) {
@@ -69,5 +78,18 @@ public final class DemoKeys {
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("this Java has no SHA-256", e);
         }
+    }
+
+    /** Returns the member's client key in that epoch, unless it has none, or one that was not derived. */
+    Optional<Signer> clientIn(Epoch epoch, int member) {
+        if (!epoch.hasClientKey(member)) {
+            return Optional.empty();
+        }
+        PublicKey present = epoch.keyOf(new MemberId(member));
+        return Stream.concat(
+                        Stream.of(memberClient(member)),
+                        epoch.history().reversed().stream().map(since -> laterClient(member, since.number())))
+                .filter(key -> key.publicKey().equals(present))
+                .findFirst();
     }
 }

@@ -6,6 +6,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A wallet that signs for every member of a local network, and every account whose key is derived or in its folder. */
@@ -15,11 +16,13 @@ final class DemoWallet implements Wallet {
 
     private final DemoKeys derived;
     private final KeyFolder named;
+    private final IntFunction<Optional<Signer>> clientKeys;
     private final AtomicReferenceArray<@Nullable Kept> recent = new AtomicReferenceArray<>(SIGNERS_KEPT);
 
     private record Kept(long account, Signer signer) {}
 
-    DemoWallet(DemoKeys derived, KeyFolder named) {
+    DemoWallet(DemoKeys derived, KeyFolder named, IntFunction<Optional<Signer>> clientKeys) {
+        this.clientKeys = clientKeys;
         this.derived = derived;
         this.named = named;
     }
@@ -39,8 +42,6 @@ final class DemoWallet implements Wallet {
 
     @Override
     public Optional<Signer> memberKey(int member) {
-        return member >= 0 && member < NetworkPlan.MEMBERS
-                ? Optional.of(derived.memberClient(member))
-                : Optional.empty();
+        return clientKeys.apply(member);
     }
 }

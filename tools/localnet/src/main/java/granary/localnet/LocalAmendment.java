@@ -3,6 +3,7 @@ package granary.localnet;
 import granary.execution.HeapRequirement;
 import granary.execution.index.IndexMode;
 import granary.member.charter.AmendmentDraft;
+import granary.member.charter.MemberChange;
 import granary.member.charter.Newcomer;
 import granary.member.charter.NewestDirectory;
 import granary.member.charter.TermsChange;
@@ -14,6 +15,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
@@ -40,6 +42,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +75,8 @@ public final class LocalAmendment {
     }
 
     /** Returns once the new epoch has begun, or else with the reason for which the nodes would refuse the charter, having changed nothing. */
-    public Optional<AmendmentRefusal> enact(Set<NodeId> replaced, Set<NodeId> expelled, OptionalInt capacity)
+    public Optional<AmendmentRefusal> enact(
+            Set<NodeId> replaced, Set<NodeId> expelled, OptionalInt capacity, LocalMemberChange members)
             throws TimeoutException {
         if (network.isTrial()) {
             throw new SetupException("a trial's nodes are on other machines, so it cannot be amended from here");
@@ -85,6 +89,7 @@ public final class LocalAmendment {
             }
             roster.learn(NewestDirectory.askedOf(network.operator(), ANSWER_TIME)
                     .orElseThrow(() -> new TimeoutException("no node answers. ./granary up resumes the ledger")));
+            MemberChange participants = members.after(network.epoch(), network.keys());
             var seeds = new LinkedHashMap<Newcomer, byte[]>();
             var seats = new TreeMap<NodeId, Seat>();
             expelled.forEach(seat -> seats.put(seat, Seat.VACANT));
@@ -92,7 +97,7 @@ public final class LocalAmendment {
                 byte[] seed = KeyFile.newSecret();
                 var newcomer = new Newcomer(
                         seat,
-                        ownerOf(seat),
+                        ownerOf(seat, participants.removed()),
                         SignedAddress.sign(
                                 network.epoch(),
                                 Ed25519.SCHEME.signer(seed),
@@ -104,7 +109,7 @@ public final class LocalAmendment {
             }
             var draft = AmendmentDraft.of(
                     roster.directory().verifier(),
-                    TermsChange.of(seats, capacity),
+                    TermsChange.of(seats, capacity, participants),
                     List.copyOf(seeds.keySet()),
                     roster.directory().overtakingDeadline(deadlineMillis));
             Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis());
@@ -155,12 +160,41 @@ public final class LocalAmendment {
                     .filter(seat -> next.seat(seat).key().equals(present.keyOf(seat)))
                     .toList());
         }
-        awaitHandover(draft.charter(), newcomers);
+        boolean rekeysSelf = !next.members()
+                .get(LocalNetwork.EXCHANGE)
+                .equals(present.members().get(LocalNetwork.EXCHANGE));
+        awaitHandover(draft.charter(), newcomers, rekeysSelf);
+        if (rekeysSelf) {
+            reconnect();
+        }
         discard(roster.strays());
     }
 
+    private void reconnect() {
+        network.closeOperator();
+        var gateway = new LocalGateway(folder.dir());
+        if (gateway.stop()) {
+            progress.accept("Restarting the gateway with its new key.");
+            gateway.start();
+            gateway.awaitListening();
+        }
+    }
+
+    /** A removed member's seat goes to the next member that stays. */
+    private int ownerOf(NodeId seat, Set<String> removed) {
+        List<Member> members = network.epoch().members();
+        Committee layer = network.epoch().committee(seat.layer());
+        return IntStream.iterate(usualOwnerOf(seat), member -> (member + 1) % members.size())
+                .limit(members.size())
+                .filter(member -> members.get(member).governs()
+                        && !removed.contains(members.get(member).name())
+                        && (member == usualOwnerOf(seat) || layer.seatsOf(member) < layer.faults()))
+                .findFirst()
+                .orElse(LocalNetwork.EXCHANGE);
+    }
+
     /** A seat stays with the member that had it last. A new one goes to the next member, as at the founding. */
-    private int ownerOf(NodeId seat) {
+    private int usualOwnerOf(NodeId seat) {
         return network.epoch().history().reversed().stream()
                 .map(epoch -> epoch.terms().seat(seat))
                 .filter(held -> !held.isVacant())
@@ -173,10 +207,15 @@ public final class LocalAmendment {
 
     private AmendmentDraft signedByAll(AmendmentDraft draft) {
         AmendmentDraft signed = draft;
-        for (int member = 0; member < NetworkPlan.MEMBERS; member++) {
-            Signer key = network.keys().memberClient(member);
-            if (network.epoch().members().get(member).governanceKey().equals(key.publicKey())) {
-                signed = signed.signedWith(key);
+        for (int member = 0; member < network.epoch().members().size(); member++) {
+            Optional<Signer> key = network.keys().clientIn(network.epoch(), member);
+            if (key.isPresent()
+                    && network.epoch()
+                            .members()
+                            .get(member)
+                            .governanceKey()
+                            .equals(key.get().publicKey())) {
+                signed = signed.signedWith(key.get());
             }
         }
         return signed;
@@ -206,10 +245,11 @@ public final class LocalAmendment {
         }
     }
 
-    private void awaitHandover(Charter charter, List<NodeHome> newcomers) throws TimeoutException {
+    /** Nodes tell a key that they have retired nothing more, so a command that replaces its own reads their folders. */
+    private void awaitHandover(Charter charter, List<NodeHome> newcomers, boolean rekeysSelf) throws TimeoutException {
         long reportMillis = System.currentTimeMillis() + BETWEEN_REPORTS.toMillis();
         String awaited = "the opening block";
-        while (network.operator().directory().epoch().number() < charter.epoch()) {
+        while (network.epoch().number() < charter.epoch()) {
             if (System.currentTimeMillis() > deadlineMillis) {
                 throw new TimeoutException("the time ran out while waiting for " + awaited);
             }
@@ -220,6 +260,10 @@ public final class LocalAmendment {
                 reportMillis = System.currentTimeMillis() + BETWEEN_REPORTS.toMillis();
             }
             LockSupport.parkNanos(POLL.toNanos());
+            roster.learn(network.operator().directory());
+            if (rekeysSelf) {
+                roster.learnFromNodes();
+            }
         }
         roster.publish(network.operator().directory());
         if (!network.epoch().at(charter.epoch()).charterHash().equals(charter.hash())) {

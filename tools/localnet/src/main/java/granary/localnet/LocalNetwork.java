@@ -6,6 +6,7 @@ import granary.execution.index.IndexMode;
 import granary.member.charter.NewestDirectory;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -48,7 +49,7 @@ public final class LocalNetwork implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration GUEST_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration POLL = Duration.ofMillis(250);
-    private static final int EXCHANGE = NetworkPlan.MEMBERS - 1;
+    static final int EXCHANGE = NetworkPlan.MEMBERS - 1;
 
     private final NetworkFolder networkFolder;
     private final NetworkPlan plan;
@@ -200,8 +201,18 @@ public final class LocalNetwork implements AutoCloseable {
                 "this host only runs nodes. The accounts' keys are in the folders of the load hosts"));
     }
 
+    /** A gateway keeps its wallet across charters, so the wallet looks up each member's key in the folder's newest directory. */
     public Wallet wallet() {
-        return new DemoWallet(keys(), new KeyFolder(dir()));
+        return new DemoWallet(
+                keys(),
+                new KeyFolder(dir()),
+                member -> keys().clientIn(roster.reread().epoch(), member));
+    }
+
+    public Signer clientKey(int member) {
+        return keys().clientIn(epoch(), member)
+                .orElseThrow(() -> new SetupException(
+                        "member " + member + " has been removed, or its key was not made in this folder"));
     }
 
     public boolean isTrial() {
@@ -387,8 +398,7 @@ public final class LocalNetwork implements AutoCloseable {
             operator = OperatorClient.connect(
                     runtime,
                     DirectorySource.of(directory()),
-                    keys.map(all -> all.memberClient(EXCHANGE))
-                            .orElseGet(() -> NodeFiles.signer(networkFolder.clientKey())));
+                    keys.map(_ -> clientKey(EXCHANGE)).orElseGet(() -> NodeFiles.signer(networkFolder.clientKey())));
         }
         return operator;
     }
@@ -407,6 +417,15 @@ public final class LocalNetwork implements AutoCloseable {
                 .filter(report -> !report.isReady())
                 .map(NodeReport::node)
                 .toList();
+    }
+
+    /** The next {@link #operator} connects anew, with the exchange's present key. */
+    synchronized void closeOperator() {
+        if (runtime != null) {
+            runtime.close();
+        }
+        runtime = null;
+        operator = null;
     }
 
     LocalRoster roster() {

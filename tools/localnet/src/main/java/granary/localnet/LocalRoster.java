@@ -26,14 +26,24 @@ final class LocalRoster {
         directory = DirectorySource.besideGenesis(genesis, folder.genesis()).directory();
         if (directory.isEmpty() || directory.amendment().isPresent()) {
             // The file may have been lost, or its writer interrupted before the handover came.
-            for (NodeHome home : folder.homes()) {
-                directory = DirectoryFile.readIfThere(home.files().keptDirectoryFile(), directory);
-            }
+            learnFromNodes();
         }
     }
 
     Directory directory() {
         return directory;
+    }
+
+    /** Takes in what another command has published. */
+    synchronized Directory reread() {
+        directory = DirectoryFile.readIfThere(DirectoryFile.beside(folder.genesis()), directory);
+        return directory;
+    }
+
+    synchronized void learnFromNodes() {
+        for (NodeHome home : folder.homes()) {
+            directory = DirectoryFile.readIfThere(home.files().keptDirectoryFile(), directory);
+        }
     }
 
     synchronized void learn(Directory other) {

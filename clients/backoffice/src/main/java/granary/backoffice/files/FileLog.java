@@ -22,7 +22,7 @@ public final class FileLog {
     public FileLog(PaymentKeys keys) {
         this.keys = keys;
         Claimant claimant = keys.claimant();
-        PaymentSecret secret = PaymentSecret.of(claimant.genesis(), claimant.memberKey());
+        PaymentSecret secret = claimant.secret();
         names = new FileKeys(secret);
         forgotten = ForgottenKeys.of(claimant, secret);
     }

@@ -30,9 +30,8 @@ record ForgottenKeys(PaymentSecret secret, OldIds ids) {
 
     /** Returns nothing for a ledger that has always had payment keys. */
     static Optional<ForgottenKeys> of(Claimant claimant, PaymentSecret secret) {
-        return claimant.genesis().predatesPaymentKeys()
-                ? Optional.of(
-                        new ForgottenKeys(secret, OldIds.ofMember(claimant.genesis(), claimant.memberKey(), ID_KIND)))
+        return claimant.predatesPaymentKeys()
+                ? Optional.of(new ForgottenKeys(secret, OldIds.ofMember(claimant.secret(), ID_KIND)))
                 : Optional.empty();
     }
 

@@ -2,7 +2,7 @@ package granary.backoffice.iso20022;
 
 import granary.client.trade.TradeException;
 import granary.protocol.codec.LayoutWriter;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import java.io.IOException;
@@ -41,7 +41,7 @@ public final class Camt053 implements XmlDocument {
         }
     }
 
-    private Camt053(AccountStatement statement, Genesis genesis, IbanTable ibans, long nowMillis) {
+    private Camt053(AccountStatement statement, Epoch epoch, IbanTable ibans, long nowMillis) {
         this.statement = statement;
         this.ibans = ibans;
         currency = CurrencyCodes.of(statement.assetId());
@@ -49,12 +49,12 @@ public final class Camt053 implements XmlDocument {
         booked =
                 statement.entries().stream().filter(entry -> change(entry) != 0).toList();
         booked.forEach(entry -> withinStandard(decimal(change(entry))));
-        heading = heading(genesis, nowMillis);
+        heading = heading(epoch, nowMillis);
     }
 
     /** Throws a {@link TradeException} if an amount has more digits than the standard allows, since nothing is rounded. */
-    public static XmlDocument of(AccountStatement statement, Genesis genesis, IbanTable ibans, long nowMillis) {
-        return new Camt053(statement, genesis, ibans, nowMillis);
+    public static XmlDocument of(AccountStatement statement, Epoch epoch, IbanTable ibans, long nowMillis) {
+        return new Camt053(statement, epoch, ibans, nowMillis);
     }
 
     /** Each entry is one line, since indentation would be over half of the file. */
@@ -70,9 +70,9 @@ public final class Camt053 implements XmlDocument {
         out.flush();
     }
 
-    private String heading(Genesis genesis, long nowMillis) {
+    private String heading(Epoch epoch, long nowMillis) {
         String id = MessageWriter.idOf(new LayoutWriter()
-                .put(genesis.network())
+                .put(epoch.network())
                 .i64(statement.number())
                 .i64(statement.fromMillis())
                 .i64(statement.toMillis()));
@@ -92,7 +92,7 @@ public final class Camt053 implements XmlDocument {
                 element("Id", id),
                 created,
                 element("FrToDt", element("FrDtTm", first.time) + element("ToDtTm", last.time)),
-                ownAccount(genesis),
+                ownAccount(epoch),
                 balance("OPBD", opening.balance() + opening.held(), first),
                 balance("CLBD", closing.balance() + closing.held(), last),
                 balance("CLAV", closing.balance(), last),
@@ -105,12 +105,10 @@ public final class Camt053 implements XmlDocument {
     }
 
     /** The account's member stands for its bank. */
-    private String ownAccount(Genesis genesis) {
+    private String ownAccount(Epoch epoch) {
         int member = statement.account().member();
-        String bank = element(
-                        "Nm",
-                        MessageWriter.escaped(genesis.members().get(member).name()))
-                + numbered(member);
+        String bank =
+                element("Nm", MessageWriter.escaped(epoch.members().get(member).name())) + numbered(member);
         return element(
                 "Acct",
                 accountId(statement.number())

@@ -5,7 +5,6 @@ import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
-import granary.client.keys.PaymentSecret;
 import granary.client.upgrade.OldIds;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
@@ -36,8 +35,8 @@ public final class PaymentRuns {
     public PaymentRuns(PaymentKeys keys, Duration timeout) {
         Claimant claimant = keys.claimant();
         log = new RunLog(keys, timeout);
-        names = new RunKeys(PaymentSecret.of(claimant.genesis(), claimant.memberKey()));
-        oldIds = OldIds.ofMember(claimant.genesis(), claimant.memberKey(), OldRuns.ID_KIND);
+        names = new RunKeys(claimant.secret());
+        oldIds = OldIds.ofMember(claimant.secret(), OldRuns.ID_KIND);
     }
 
     private PaymentRuns(RunLog log, RunKeys names, OldIds oldIds) {

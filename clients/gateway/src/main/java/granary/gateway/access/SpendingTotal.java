@@ -78,7 +78,7 @@ public final class SpendingTotal {
     /** The member's signature would take one of the places that are kept for it, or get past a freeze of the releaser. */
     private static void requireNotForMember(TransactionBody body, Operation.PlaceHold terms, ProofBundle proofBundle) {
         int member = proofBundle.account(terms.from()).member();
-        if (body.signers().contains(proofBundle.genesis().members().get(member).clientKey())) {
+        if (body.signers().contains(proofBundle.epoch().members().get(member).clientKey())) {
             throw new NotGrantedException("a token with limits may not have a member sign for a hold");
         }
     }

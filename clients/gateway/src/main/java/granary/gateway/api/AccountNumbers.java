@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.trade.ProofBundle;
 import granary.gateway.keys.KeyOutcome;
+import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.state.Outcome;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +39,7 @@ final class AccountNumbers {
             close();
             int skipped = ThreadLocalRandom.current()
                     .nextInt(1 << Math.min(MAX_SKIP_BITS, SKIP_BITS_PER_TRY * Math.max(0, tries++ - 1)));
-            int members = proofBundle.genesis().members().size();
+            AccountNumbering numbering = proofBundle.epoch().numbering();
             Set<Long> named = operations
                     .valueStream()
                     .filter(AccountNumbers::isOpening)
@@ -47,9 +48,12 @@ final class AccountNumbers {
             JsonNode filled = operations.deepCopy();
             for (JsonNode item : filled) {
                 int member = item.path("member").isInt() ? item.get("member").intValue() : -1;
-                if (isOpening(item) && !item.has("account") && member >= 0 && member < members) {
-                    long number =
-                            reserve(member, proofBundle.nextAccount(member) + (long) skipped * members, members, named);
+                if (isOpening(item) && !item.has("account") && member >= 0 && member < numbering.members()) {
+                    long number = reserve(
+                            member,
+                            proofBundle.nextAccount(member) + (long) skipped * numbering.stepOf(member),
+                            numbering,
+                            named);
                     memberByNumber.put(number, member);
                     ((ObjectNode) item).put("account", number).remove("member");
                 }
@@ -90,10 +94,10 @@ final class AccountNumbers {
         return new Reservation();
     }
 
-    private synchronized long reserve(int member, long lowest, int step, Set<Long> named) {
-        long number = Math.max(lowest, highestOpened.getOrDefault(member, (long) -step) + step);
+    private synchronized long reserve(int member, long lowest, AccountNumbering numbering, Set<Long> named) {
+        long number = numbering.nextAfter(member, Math.max(lowest - 1, highestOpened.getOrDefault(member, -1L)));
         while (named.contains(number) || !reserved.add(number)) {
-            number += step;
+            number = numbering.nextAfter(member, number);
         }
         return number;
     }

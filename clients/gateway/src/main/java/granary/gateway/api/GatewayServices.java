@@ -45,9 +45,9 @@ public record GatewayServices(
     }
 
     int memberNumbered(long number) {
-        if (number >= genesis().members().size()) {
+        if (number >= epoch().members().size()) {
             throw Problem.NOT_FOUND.because(
-                    "the members are numbered 0 to " + (genesis().members().size() - 1));
+                    "the members are numbered 0 to " + (epoch().members().size() - 1));
         }
         return (int) number;
     }

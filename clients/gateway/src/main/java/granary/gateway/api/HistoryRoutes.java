@@ -131,7 +131,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         AccountStatement statement = statement(call, number, fromMillis, toMillis);
         services.reads().shown(statement.height());
         if (format.equals("camt.053")) {
-            call.streamXml(Camt053.of(statement, services.genesis(), ibans.get(), System.currentTimeMillis()));
+            call.streamXml(Camt053.of(statement, services.epoch(), ibans.get(), System.currentTimeMillis()));
             return;
         }
         var file = new StatementFile(statement);

@@ -90,7 +90,7 @@ final class OperationsRequest implements PaymentRequest {
     /** A hold's poster or releaser is not in the request, and neither is an asset's issuer. */
     @Override
     public boolean mayHaveOrigin(long origin) {
-        return Origins.member(origin, means.genesis()).isPresent()
+        return Origins.member(origin, means.services().epoch()).isPresent()
                 || json.findValue("hold") != null
                 || json.findValuesAsString("type").contains("issue")
                 || json.findValuesAsString("type").contains("redeem")
@@ -107,7 +107,7 @@ final class OperationsRequest implements PaymentRequest {
         for (int step = 0; step < json.size(); step++) {
             if (body.operations().get(step) instanceof Operation.OpenAccount opening
                     && filled.get(step).path("member").asInt(-1)
-                            == means.genesis().memberOf(opening.account())) {
+                            == means.services().epoch().memberOf(opening.account())) {
                 ((ObjectNode) filled.get(step))
                         .put("account", opening.account())
                         .remove("member");

@@ -76,7 +76,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
     private void assets(ApiCall call) throws InterruptedException {
         List<Integer> members = call.queryNumber("member")
                 .map(member -> List.of(services.memberNumbered(member)))
-                .orElseGet(() -> IntStream.range(0, services.genesis().members().size())
+                .orElseGet(() -> IntStream.range(0, services.epoch().members().size())
                         .boxed()
                         .toList());
         List<RecordReading<Catalogue>> readings = services.reads()

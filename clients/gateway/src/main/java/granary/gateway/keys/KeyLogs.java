@@ -4,8 +4,6 @@ import granary.client.keys.Claimant;
 import granary.client.keys.KeyLedger;
 import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
-import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.KeyLog;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -17,11 +15,11 @@ public final class KeyLogs implements AutoCloseable {
     private final PaymentSecret secret;
     private final Map<KeyLog, PaymentKeys> logs = new EnumMap<>(KeyLog.class);
 
-    public KeyLogs(Path cacheFolder, KeyLedger ledger, Genesis genesis, int member, Signer memberKey) {
-        secret = PaymentSecret.of(genesis, memberKey);
+    public KeyLogs(Path cacheFolder, KeyLedger ledger, Claimant member) {
+        secret = member.secret();
         try {
             for (KeyLog log : KeyLog.ALL) {
-                logs.put(log, PaymentKeys.open(cacheFolder, ledger, new Claimant(genesis, member, memberKey, log)));
+                logs.put(log, PaymentKeys.open(cacheFolder, ledger, member.in(log)));
             }
         } catch (RuntimeException e) {
             close();

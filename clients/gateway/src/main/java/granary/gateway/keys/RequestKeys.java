@@ -38,9 +38,8 @@ public final class RequestKeys {
         this.log = log;
         names = new RequestNames(secret);
         old = Optional.of(log.claimant())
-                .filter(claimant -> claimant.genesis().predatesPaymentKeys())
-                .map(claimant -> new OldRequests(
-                        names, OldIds.ofMember(claimant.genesis(), claimant.memberKey(), OldRequests.ID_KIND)));
+                .filter(claimant -> claimant.predatesPaymentKeys())
+                .map(claimant -> new OldRequests(names, OldIds.ofMember(claimant.secret(), OldRequests.ID_KIND)));
     }
 
     public PaymentKeys log() {

@@ -39,16 +39,28 @@ public final class KeyedPayer implements AutoCloseable {
         }
     }
 
-    KeyedPayer(Path cacheFolder, KeyLedger ledger, Genesis genesis, int member, Signer memberKey) {
-        this.genesis = genesis;
-        secret = PaymentSecret.of(genesis, memberKey);
-        keys = PaymentKeys.open(cacheFolder, ledger, new Claimant(genesis, member, memberKey, KeyLog.REQUESTS));
+    KeyedPayer(Path cacheFolder, KeyLedger ledger, Claimant claimant) {
+        genesis = claimant.genesis();
+        secret = claimant.secret();
+        keys = PaymentKeys.open(cacheFolder, ledger, claimant);
     }
 
-    /** The client must be that member's. The folder may be empty, shared, or a copy of any age. */
+    /** The client must be that member's, and the key its first. The folder may be empty, shared, or a copy of any age. */
     public static KeyedPayer open(
             Path cacheFolder, GranaryClient client, Genesis genesis, int member, Signer memberKey) {
-        return new KeyedPayer(cacheFolder, KeyLedger.of(client), genesis, member, memberKey);
+        return open(cacheFolder, client, genesis, member, memberKey, PaymentSecret.of(client.epoch(), memberKey));
+    }
+
+    /** Does as the other form, also for a member whose key a charter has replaced. */
+    public static KeyedPayer open(
+            Path cacheFolder,
+            GranaryClient client,
+            Genesis genesis,
+            int member,
+            Signer memberKey,
+            PaymentSecret secret) {
+        return new KeyedPayer(
+                cacheFolder, KeyLedger.of(client), new Claimant(genesis, member, memberKey, secret, KeyLog.REQUESTS));
     }
 
     public KeyAnswer transfer(

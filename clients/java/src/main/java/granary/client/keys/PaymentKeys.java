@@ -46,11 +46,7 @@ public final class PaymentKeys implements AutoCloseable {
     }
 
     public static PaymentKeys open(Path cacheFolder, KeyLedger ledger, Claimant claimant) {
-        return open(
-                cacheFolder,
-                ledger,
-                claimant,
-                claimant.genesis().predatesPaymentKeys() && claimant.log() != KeyLog.TOKENS);
+        return open(cacheFolder, ledger, claimant, claimant.predatesPaymentKeys() && claimant.log() != KeyLog.TOKENS);
     }
 
     /** Opens a log that may still lack old keys, in order to add them. Nothing must be paid through it. */

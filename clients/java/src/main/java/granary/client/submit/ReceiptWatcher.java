@@ -69,7 +69,7 @@ public final class ReceiptWatcher {
         // There is a sample for each parcel that can leave before the first one is found to be late.
         long burst = 2 + deadlineMillis / TransactionOutbox.LINGER_MILLIS;
         samples = new TokenBucket(SAMPLES_PER_SECOND, burst, host.clock().steadyMillis());
-        int perSecond = epoch.capacity().reservations().get(member);
+        int perSecond = epoch.capacity().reservationOf(member);
         repeats = new RepeatedWatches(
                 host, executors, deadlineMillis, BlockBudget.depthOf(perSecond) + perSecond * deadlineMillis / 1000);
     }

@@ -44,14 +44,14 @@ public final class SendWindow {
 
     public SendWindow(Epoch epoch, int member, Clock clock) {
         this.clock = clock;
-        reserved = BlockBudget.depthOf(epoch.capacity().reservations().get(member));
+        reserved = BlockBudget.depthOf(epoch.capacity().reservationOf(member));
         periodMillis = epoch.timing().receiptDeadlineMillis();
-        reservedInPeriod = epoch.capacity().reservations().get(member) * periodMillis / 1000;
+        reservedInPeriod = epoch.capacity().reservationOf(member) * periodMillis / 1000;
         // The bound in the own lane exceeds the deadline by this, so a member gets its reservation at any wait within
         // that.
         long beyondDeadlineMillis =
                 epoch.timing().tickMillis() + 6 * epoch.timing().delayMillis();
-        narrowest = Math.clamp(epoch.capacity().reservations().get(member) * beyondDeadlineMillis / 1000, 1, reserved);
+        narrowest = Math.clamp(epoch.capacity().reservationOf(member) * beyondDeadlineMillis / 1000, 1, reserved);
     }
 
     long reserved() {

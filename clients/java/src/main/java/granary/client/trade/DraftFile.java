@@ -9,7 +9,6 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signable;
 import granary.protocol.register.RecordProof;
@@ -54,7 +53,7 @@ final class DraftFile {
         long epoch = draft.proofBundle().recordProofs().stream()
                 .mapToLong(proof -> proof.seal().epoch())
                 .max()
-                .orElse(Epoch.FIRST_EPOCH);
+                .orElse(draft.proofBundle().epoch().number());
         HandoverFile.putInto(proofs, epoch, draft.proofBundle().epoch());
         return json;
     }

@@ -58,7 +58,7 @@ public final class DraftSummary {
                                 asset.id(),
                                 OperationDescriptions.of(asset.goods()),
                                 SafeText.of(referenced
-                                        .genesis()
+                                        .epoch()
                                         .members()
                                         .get(asset.id().member())
                                         .name())))

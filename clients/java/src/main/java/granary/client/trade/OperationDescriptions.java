@@ -99,7 +99,7 @@ public final class OperationDescriptions {
             return "account " + number;
         }
         String member = referenced
-                .genesis()
+                .epoch()
                 .members()
                 .get(referenced.account(number).member())
                 .name();

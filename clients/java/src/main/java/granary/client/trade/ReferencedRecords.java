@@ -2,7 +2,7 @@ package granary.client.trade;
 
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.crypto.Hash;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.transaction.AccountStatus;
@@ -67,8 +67,8 @@ final class ReferencedRecords {
         }
     }
 
-    Genesis genesis() {
-        return proofBundle.genesis();
+    Epoch epoch() {
+        return proofBundle.epoch();
     }
 
     Account account(long number) {
@@ -97,7 +97,7 @@ final class ReferencedRecords {
     long nextAccount(int member) {
         long next = proofBundle.nextAccount(requireMember(member));
         while (opened.containsKey(next)) {
-            next += genesis().members().size();
+            next = epoch().numbering().nextAfter(member, next);
         }
         return next;
     }
@@ -149,7 +149,7 @@ final class ReferencedRecords {
             throw Reason.MALFORMED.because("a new account's number is at least 0, and below 2^53");
         }
         scale(opening.asset());
-        int member = genesis().memberOf(number);
+        int member = epoch().memberOf(number);
         var account = new Account(
                 number, member, opening.asset(), AccountStatus.OPEN, false, opening.keys(), 0, 0, Hash.ZERO);
         if (opened.put(number, account) != null) {
@@ -158,7 +158,7 @@ final class ReferencedRecords {
     }
 
     private int requireMember(int member) {
-        int members = genesis().members().size();
+        int members = epoch().members().size();
         if (member < 0 || member >= members) {
             throw Reason.MALFORMED.because("there is no member %d: they are 0 to %d".formatted(member, members - 1));
         }

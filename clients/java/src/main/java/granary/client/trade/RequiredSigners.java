@@ -130,7 +130,12 @@ final class RequiredSigners {
     }
 
     private Party member(int number) {
-        Member member = referenced.genesis().members().get(number);
+        Member member = referenced.epoch().members().get(number);
+        if (!member.hasClientKey()) {
+            throw Reason.MISSING_SIGNER.because(
+                    "member %d must sign, but it has been removed, and no charter has named a key for its accounts"
+                            .formatted(number));
+        }
         return new Party.OfMember(number, member.name(), Keyring.of(member.clientKey()));
     }
 }

@@ -3,8 +3,6 @@ package granary.client.upgrade;
 import granary.client.keys.PaymentSecret;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 
@@ -23,8 +21,8 @@ public record OldIds(Hash salt) {
     private static final int FINGERPRINT_BITS = 48;
 
     /** Returns the ids that all of a member's journals of one kind made. */
-    public static OldIds ofMember(Genesis genesis, Signer memberKey, String kind) {
-        return new OldIds(HashDomain.LEAF.hash(PaymentSecret.derive(genesis, memberKey, kind)));
+    public static OldIds ofMember(PaymentSecret secret, String kind) {
+        return new OldIds(HashDomain.LEAF.hash(secret.bytesFor(kind)));
     }
 
     public static int serialIn(TransactionId id) {

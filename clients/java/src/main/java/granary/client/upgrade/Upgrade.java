@@ -7,7 +7,6 @@ import granary.client.keys.KeyedNote;
 import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
-import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
@@ -38,7 +37,7 @@ public final class Upgrade implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(500);
 
     private final Genesis genesis;
-    private final Signer memberKey;
+    private final PaymentSecret secret;
     private final OldHistory history;
     private final Consumer<String> progress;
     private final Map<KeyLog, PaymentKeys> logs = new EnumMap<>(KeyLog.class);
@@ -56,21 +55,13 @@ public final class Upgrade implements AutoCloseable {
     }
 
     public Upgrade(
-            Path cacheFolder,
-            GranaryClient client,
-            OldBlocks blocks,
-            Genesis genesis,
-            int member,
-            Signer memberKey,
-            Consumer<String> progress) {
-        this.genesis = genesis;
-        this.memberKey = memberKey;
+            Path cacheFolder, GranaryClient client, OldBlocks blocks, Claimant member, Consumer<String> progress) {
+        genesis = member.genesis();
+        secret = member.secret();
         this.progress = progress;
         history = new OldHistory(client, blocks, genesis.timing(), progress);
-        LOGS.forEach(log -> logs.put(
-                log,
-                PaymentKeys.openToUpgrade(
-                        cacheFolder, KeyLedger.of(client), new Claimant(genesis, member, memberKey, log))));
+        LOGS.forEach(
+                log -> logs.put(log, PaymentKeys.openToUpgrade(cacheFolder, KeyLedger.of(client), member.in(log))));
     }
 
     /** Whether an upgrade of this member has been completed, in any folder. */
@@ -87,12 +78,11 @@ public final class Upgrade implements AutoCloseable {
      * @param lingering how long after the member's first upgrade began a transaction of its old payers might still run
      */
     public Summary run(Path dir, List<OldPayer> payers, Duration lingering) {
-        var secret = PaymentSecret.of(genesis, memberKey);
+
         List<Source> sources = payers.stream()
                 .map(payer -> new Source(
                         payer,
-                        new LogImport(
-                                log(payer.log()), secret, OldIds.ofMember(genesis, memberKey, payer.idKind()), history),
+                        new LogImport(log(payer.log()), secret, OldIds.ofMember(secret, payer.idKind()), history),
                         open(payer.journalsIn(dir))))
                 .toList();
         long height = awaitQuiet(lingering);

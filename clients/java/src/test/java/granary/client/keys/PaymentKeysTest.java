@@ -244,8 +244,8 @@ class PaymentKeysTest {
     void anApplicationPaysOnceForAKeyAndCanCancelAnother() {
         var transfer = new Operation.Transfer(0, 1, 500);
         Duration timeout = Duration.ofMinutes(2);
-        try (var one = new KeyedPayer(folder, ledger, GENESIS, 0, MEMBER);
-                var other = new KeyedPayer(folder, ledger, GENESIS, 0, MEMBER)) {
+        try (var one = new KeyedPayer(folder, ledger, CLAIMANT);
+                var other = new KeyedPayer(folder, ledger, CLAIMANT)) {
             assertThat(other.find("a", timeout)).isEmpty();
             var paid = (KeyAnswer.Used) one.transfer("a", transfer, "wheat", FARMER, timeout);
             other.cancel("b", timeout);

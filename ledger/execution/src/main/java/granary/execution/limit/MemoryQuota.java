@@ -1,8 +1,11 @@
 package granary.execution.limit;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** Enforces a memory quota for each owner, which is sure of its share and may borrow more while little is in use. */
 public final class MemoryQuota {
-    private final long[] held;
+    private final Map<Integer, Long> held = new HashMap<>();
     private final long share;
     private final long most;
     private final long pool;
@@ -14,21 +17,26 @@ public final class MemoryQuota {
      * @param most the most that one owner may hold, its share included
      * @param pool the total beyond which no owner may borrow
      */
-    public MemoryQuota(int owners, long share, long most, long pool) {
-        this.held = new long[owners];
+    public MemoryQuota(long share, long most, long pool) {
+
         this.share = share;
         this.most = most;
         this.pool = pool;
     }
 
     public boolean admits(int owner, long amount) {
-        long wanted = held[owner] + amount;
+        long wanted = held.getOrDefault(owner, 0L) + amount;
         return wanted <= share || (wanted <= most && total + amount <= pool);
     }
 
     /** A negative amount releases memory. */
     public void charge(int owner, long amount) {
-        held[owner] += amount;
+        held.merge(owner, amount, Long::sum);
         total += amount;
+    }
+
+    public void clear() {
+        held.clear();
+        total = 0;
     }
 }

@@ -37,8 +37,8 @@ public final class ClientRequestHandler {
         this.readView = readView;
         watches = new WatchServer(identity, host, archive, readView);
         blockRecords = new BlockRecordServer(host, readView);
-        refusals = new RefusalServer(identity.epoch(), host, archive, readView);
-        reads = new ReadServer(identity.epoch(), host, readView);
+        refusals = new RefusalServer(host, archive, readView);
+        reads = new ReadServer(host, readView);
         keyLogs = new KeyLogServer(host, archive, readView, reads);
     }
 

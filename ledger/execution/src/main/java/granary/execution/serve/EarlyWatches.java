@@ -1,10 +1,9 @@
 package granary.execution.serve;
 
+import granary.execution.limit.MemoryQuota;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.message.ClientMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,16 +20,12 @@ public final class EarlyWatches {
     private static final int KEYS_PER_MEMBER = 16_384;
 
     private final Map<ClientId, List<ClientMessage.Watch>> byClient = new LinkedHashMap<>();
-    private final int[] keysOfMember;
-
-    public EarlyWatches(Epoch epoch) {
-        keysOfMember = new int[epoch.members().size()];
-    }
+    private final MemoryQuota quota = new MemoryQuota(KEYS_PER_MEMBER, KEYS_PER_MEMBER, 0);
 
     public void hold(ClientId client, ClientMessage.Watch watch) {
         int keys = watch.keys().size();
-        if (keys > 0 && keysOfMember[client.member()] + keys <= KEYS_PER_MEMBER) {
-            keysOfMember[client.member()] += keys;
+        if (keys > 0 && quota.admits(client.member(), keys)) {
+            quota.charge(client.member(), keys);
             byClient.computeIfAbsent(client, _ -> new ArrayList<>()).add(watch);
         }
     }
@@ -38,13 +33,13 @@ public final class EarlyWatches {
     public void disconnected(ClientId client) {
         List<ClientMessage.Watch> held = byClient.remove(client);
         if (held != null) {
-            held.forEach(watch -> keysOfMember[client.member()] -= watch.keys().size());
+            held.forEach(watch -> quota.charge(client.member(), -watch.keys().size()));
         }
     }
 
     public void handTo(ClientRequestHandler handler) {
         byClient.forEach((client, watches) -> watches.forEach(watch -> handler.watch(client, watch)));
         byClient.clear();
-        Arrays.fill(keysOfMember, 0);
+        quota.clear();
     }
 }

@@ -5,7 +5,6 @@ import granary.execution.limit.MemoryQuota;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Host;
 
@@ -21,11 +20,11 @@ public final class OperatorRequestHandler {
     private final EvidenceServer evidence;
     private final MemoryQuota pagesOut;
 
-    public OperatorRequestHandler(Epoch epoch, Host host, Archive archive, EvidenceStore evidenceStore) {
+    public OperatorRequestHandler(Host host, Archive archive, EvidenceStore evidenceStore) {
         this.host = host;
         this.archive = archive;
         evidence = new EvidenceServer(host, evidenceStore);
-        pagesOut = new MemoryQuota(epoch.members().size(), PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
+        pagesOut = new MemoryQuota(PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
     }
 
     public void roots(ClientId client, OperatorMessage.RootsRequest request) {

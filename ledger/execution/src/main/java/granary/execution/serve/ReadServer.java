@@ -4,7 +4,6 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.limit.MemoryQuota;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
@@ -56,13 +55,12 @@ final class ReadServer {
     /** The proven reads that wait for a seal, in rising order of height. */
     private final Deque<Held> held = new ArrayDeque<>();
 
-    ReadServer(Epoch epoch, Host host, ReadView readView) {
+    ReadServer(Host host, ReadView readView) {
         this.host = host;
         this.readView = readView;
-        int members = epoch.members().size();
-        reads = new MemoryQuota(members, READS_PER_MEMBER, READS_PER_MEMBER, 0);
-        heldLeaves = new MemoryQuota(
-                members, HELD_LEAVES_PER_MEMBER, 8L * HELD_LEAVES_PER_MEMBER, 16L * HELD_LEAVES_PER_MEMBER);
+
+        reads = new MemoryQuota(READS_PER_MEMBER, READS_PER_MEMBER, 0);
+        heldLeaves = new MemoryQuota(HELD_LEAVES_PER_MEMBER, 8L * HELD_LEAVES_PER_MEMBER, 16L * HELD_LEAVES_PER_MEMBER);
         scheduler = new FairScheduler(host.clock(), LEAVES_PER_SECOND, BURST_LEAVES, 1);
     }
 

@@ -7,7 +7,6 @@ import granary.execution.archive.StoredBlocks;
 import granary.execution.ledger.history.PackedResults;
 import granary.execution.limit.MemoryQuota;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.RefusalsRequest;
 import granary.protocol.port.Host;
@@ -41,11 +40,11 @@ final class RefusalServer {
     /** Each connection's latest requests that have been answered, or will be. */
     private final Map<ClientId, Deque<RefusalsRequest>> taken = new HashMap<>();
 
-    RefusalServer(Epoch epoch, Host host, Archive archive, ReadView readView) {
+    RefusalServer(Host host, Archive archive, ReadView readView) {
         this.host = host;
         this.archive = archive;
         this.readView = readView;
-        pagesOut = new MemoryQuota(epoch.members().size(), PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
+        pagesOut = new MemoryQuota(PAGES_OUT_PER_MEMBER, PAGES_OUT_PER_MEMBER, 0);
     }
 
     void ask(ClientId client, RefusalsRequest request) {

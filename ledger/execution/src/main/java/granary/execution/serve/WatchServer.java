@@ -43,8 +43,8 @@ final class WatchServer {
         this.host = host;
         this.archive = archive;
         this.readView = readView;
-        int members = identity.epoch().members().size();
-        quota = new MemoryQuota(members, WATCHES_PER_MEMBER, 8L * WATCHES_PER_MEMBER, 16L * WATCHES_PER_MEMBER);
+
+        quota = new MemoryQuota(WATCHES_PER_MEMBER, 8L * WATCHES_PER_MEMBER, 16L * WATCHES_PER_MEMBER);
         rate = new SharedRate(host.clock(), KEYS_PER_SECOND, WATCHES_PER_MEMBER);
     }
 

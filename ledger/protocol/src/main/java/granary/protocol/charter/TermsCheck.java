@@ -2,6 +2,7 @@ package granary.protocol.charter;
 
 import granary.protocol.charter.AmendmentRefusal.Reason;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.CharteredObserver;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
@@ -12,7 +13,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Decides whether terms may follow those of the present epoch. Every signer and every node makes these checks, which guard
@@ -20,6 +23,9 @@ import java.util.stream.IntStream;
  * ledger again.
  */
 public final class TermsCheck {
+    /** Commands take a member by its name or its number, and as NAME=VALUE. */
+    private static final Pattern NAME = Pattern.compile("(?![0-9]+$)(?! )[ -~&&[^=]]{1,64}(?<! )");
+
     private final Epoch epoch;
     private final Terms present;
     private final Terms next;
@@ -33,6 +39,7 @@ public final class TermsCheck {
     public static Optional<AmendmentRefusal> refusal(Epoch present, Terms next) {
         var check = new TermsCheck(present, next);
         return check.members()
+                .or(check::names)
                 .or(check::keys)
                 .or(check::layers)
                 .or(check::version)
@@ -52,10 +59,44 @@ public final class TermsCheck {
         if (members.stream().noneMatch(Member::governs)) {
             return Reason.BAD_MEMBERS.because("no member would have a governance key");
         }
+        for (int index = 0; index < members.size(); index++) {
+            Member member = members.get(index);
+            if (member.governs()
+                    ? !member.hasClientKey()
+                    : index >= present.members().size()) {
+                return Reason.BAD_MEMBERS.because("member " + index + " lacks a key, which only a removed member may");
+            }
+        }
         for (NodeId node : next.seated()) {
             int owner = next.seat(node).member();
             if (owner < 0 || owner >= members.size() || !members.get(owner).governs()) {
                 return Reason.BAD_MEMBERS.because(node + " belongs to no member");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Signers know members and observers by their names, so none may pass for another. */
+    private Optional<AmendmentRefusal> names() {
+        var taken = new TreeSet<String>(String.CASE_INSENSITIVE_ORDER);
+        for (int index = 0; index < present.members().size(); index++) {
+            String name = present.members().get(index).name();
+            if (!next.members().get(index).name().equals(name)) {
+                return Reason.BAD_MEMBERS.because("member " + index + " is renamed, but keeps its name for ever");
+            }
+            taken.add(name);
+        }
+        List<String> others = Stream.concat(
+                        next.members().stream().skip(present.members().size()).map(Member::name),
+                        next.observers().stream().map(CharteredObserver::name))
+                .toList();
+        for (String name : others) {
+            if (!NAME.matcher(name).matches()) {
+                return Reason.BAD_MEMBERS.because(
+                        "a name has 1 to 64 printable ASCII characters, not only digits, with no '=' and no space at either end");
+            }
+            if (!taken.add(name)) {
+                return Reason.BAD_MEMBERS.because("the name " + name + " is taken");
             }
         }
         return Optional.empty();
@@ -161,21 +202,6 @@ public final class TermsCheck {
         if (next.version() != Epoch.PROTOCOL_VERSION) {
             return Reason.UNSUPPORTED.because("this release cannot run version " + next.version());
         }
-        if (!next.observers().isEmpty()) {
-            return Reason.UNSUPPORTED.because("this release cannot admit observers");
-        }
-        boolean sameMembers = next.members().size() == present.members().size()
-                && IntStream.range(0, next.members().size()).allMatch(index -> {
-                    Member member = next.members().get(index);
-                    return member.governs()
-                            && present.members()
-                                    .get(index)
-                                    .withGovernanceKey(member.governanceKey())
-                                    .equals(member);
-                });
-        return sameMembers
-                ? Optional.empty()
-                : Reason.UNSUPPORTED.because(
-                        "this release cannot admit, remove or rename a member, or change its client key");
+        return Optional.empty();
     }
 }

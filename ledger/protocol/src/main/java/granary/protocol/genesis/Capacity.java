@@ -88,6 +88,11 @@ public record Capacity(int perSecond, List<Integer> reservations, List<Integer> 
                         .toList());
     }
 
+    /** An observer has none, and nor has a member that is yet to be admitted. */
+    public int reservationOf(int client) {
+        return client < reservations.size() ? reservations.get(client) : 0;
+    }
+
     public RecordLimits limitsOf(int member) {
         return limits.get(member);
     }

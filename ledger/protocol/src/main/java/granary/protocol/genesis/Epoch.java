@@ -6,6 +6,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,9 +134,46 @@ public abstract class Epoch {
         return members;
     }
 
-    /** The member that manages the account with this number, or that alone may open it. */
+    public AccountNumbering numbering() {
+        return new AccountNumbering(genesis().members().size(), members.size());
+    }
+
+    /** The member that alone may open an account with this number in this epoch. */
     public int memberOf(long account) {
-        return Math.floorMod(account, members.size());
+        return numbering().openerOf(account);
+    }
+
+    /** Whether there is such a member, and it has not been left without a client key. */
+    public boolean hasClientKey(int member) {
+        return member >= 0 && member < members.size() && members.get(member).hasClientKey();
+    }
+
+    /** The key with which the member was founded or admitted. */
+    public PublicKey firstKeyOf(int member) {
+        return history().stream()
+                .filter(epoch -> member < epoch.members.size())
+                .findFirst()
+                .orElseThrow()
+                .members
+                .get(member)
+                .clientKey();
+    }
+
+    /** The keys with which clients may connect, each with its {@linkplain ClientId number}. */
+    public Map<PublicKey, Integer> clients() {
+        var numbers = new LinkedHashMap<PublicKey, Integer>();
+        IntStream.range(0, members.size())
+                .filter(this::hasClientKey)
+                .forEach(member -> numbers.put(members.get(member).clientKey(), member));
+        List<PublicKey> everObserving = history().stream()
+                .flatMap(epoch -> epoch.terms().observers().stream())
+                .map(CharteredObserver::key)
+                .distinct()
+                .toList();
+        terms().observers()
+                .forEach(observer ->
+                        numbers.put(observer.key(), ClientId.FIRST_OBSERVER + everObserving.indexOf(observer.key())));
+        return numbers;
     }
 
     public Committee committee(Layer layer) {
@@ -184,19 +222,23 @@ public abstract class Epoch {
 
     /** The storage node that the member hands its transactions to first, unless it always disperses for itself. */
     public Optional<NodeId> disperserOf(int member) {
-        int index = capacity.dispersers().get(member);
+        int index = hasClientKey(member) ? capacity.dispersers().get(member) : Capacity.OWN_LANE;
         return index == Capacity.OWN_LANE ? Optional.empty() : Optional.of(NodeId.storage(index));
     }
 
     /** Returns all who may sign a batch's header: every member, and the members' dispersers. */
     public List<Principal> lanes() {
-        return Stream.<Principal>concat(IntStream.range(0, members.size()).mapToObj(MemberId::new), dispersers.stream())
+        return Stream.<Principal>concat(
+                        IntStream.range(0, members.size())
+                                .filter(this::hasClientKey)
+                                .mapToObj(MemberId::new),
+                        dispersers.stream())
                 .toList();
     }
 
     public boolean hasLane(Principal principal) {
         return switch (principal) {
-            case MemberId(int index) -> index >= 0 && index < members.size();
+            case MemberId(int index) -> hasClientKey(index);
             case NodeId node -> dispersers.contains(node);
         };
     }

@@ -3,6 +3,9 @@ package granary.protocol.genesis;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.PublicKey;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * A member of the consortium, such as a cooperative, a bank or the exchange. Its clients authenticate with
@@ -16,9 +19,31 @@ public record Member(String name, PublicKey clientKey, PublicKey governanceKey) 
         this(name, clientKey, clientKey);
     }
 
+    /** Finds the member that a user gave by its number, or by its name in any case. */
+    public static OptionalInt numberOf(String word, List<Member> members) {
+        return IntStream.range(0, members.size())
+                .filter(number -> Integer.toString(number).equals(word)
+                        || members.get(number).name().equalsIgnoreCase(word))
+                .findFirst();
+    }
+
     /** Whether the member has a say in charters. One that was removed has none. */
     public boolean governs() {
         return !governanceKey.equals(PublicKey.NONE);
+    }
+
+    /** A removed member may have none. What stands in its place is a point of small order, so never check a signature by it. */
+    public boolean hasClientKey() {
+        return !clientKey.equals(PublicKey.NONE);
+    }
+
+    /** A client key that still governs is replaced in both roles. */
+    public Member withClientKey(PublicKey key) {
+        return new Member(name, key, governs() && governanceKey.equals(clientKey) ? key : governanceKey);
+    }
+
+    public Member removed() {
+        return new Member(name, PublicKey.NONE);
     }
 
     public Member withGovernanceKey(PublicKey key) {

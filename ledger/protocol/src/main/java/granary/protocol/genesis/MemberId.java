@@ -2,7 +2,7 @@ package granary.protocol.genesis;
 
 import granary.protocol.codec.LayoutWriter;
 
-/** Identifies a member by its index in genesis. */
+/** Identifies a member by its index, which it keeps for ever. */
 public record MemberId(int index) implements Principal {
     @Override
     public Peer asPeer() {

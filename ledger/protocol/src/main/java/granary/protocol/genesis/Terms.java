@@ -31,7 +31,12 @@ public record Terms(
         implements Encodable {
     public static final int MAX_MEMBERS = CommitteeSignatures.MAX_SIGNERS;
 
+    /** The most observers that a charter can name. */
+    public static final int MAX_OBSERVERS = 255;
+
     public Terms {
+        MalformedException.require(
+                observers.size() <= MAX_OBSERVERS, "a charter has at most " + MAX_OBSERVERS + " observers");
         members = List.copyOf(members);
         observers = List.copyOf(observers);
         ordering = ordering.withoutAddresses();

@@ -18,7 +18,7 @@ public final class ClientMembership extends MembershipMachine {
     /** The factory builds the client for the stored directory's epoch. */
     public ClientMembership(
             Host host, DirectoryHost store, PublicKey clientKey, Function<Host, ? extends Machine> factory) {
-        super(host, store, store.found(), clientKey);
+        super(host, store, Roster.ofClient(store.found(), clientKey));
         client = factory.apply(host.with(this));
     }
 

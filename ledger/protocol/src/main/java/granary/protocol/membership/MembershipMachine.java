@@ -1,7 +1,6 @@
 package granary.protocol.membership;
 
 import granary.protocol.charter.Amendment;
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Guest;
@@ -44,7 +43,7 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     final Map<Peer, Notice> notices = new LinkedHashMap<>();
 
     private final DirectoryHost store;
-    private final PublicKey ownKey;
+
     private final DirectoryServer server;
     private final DirectoryFetcher fetcher;
     private final EpochConfirmations confirmations;
@@ -64,14 +63,13 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     private @Nullable Notice sent;
     private Clock.Timer repeat = Clock.Timer.NONE;
 
-    MembershipMachine(Host host, DirectoryHost store, Directory directory, PublicKey ownKey) {
+    MembershipMachine(Host host, DirectoryHost store, Roster first) {
         this.host = host;
         this.store = store;
-        this.ownKey = ownKey;
-        newest = directory;
+        newest = first.directory();
         stored = store.found();
-        entered = directory.epoch();
-        roster = new Roster(directory, ownKey);
+        entered = newest.epoch();
+        roster = first;
         server = new DirectoryServer(host);
         fetcher = new DirectoryFetcher(host, roster.self() instanceof ClientId, notices, this::newest, this::learn);
         confirmations = new EpochConfirmations(host, entered);
@@ -209,11 +207,11 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
 
     private void adopt(Directory directory) {
         if (!directory.equals(directory())) {
-            rename(new Roster(directory, ownKey, entered.number()));
+            rename(roster.in(directory, entered.number()));
         }
         while (entered.number() < directory.epoch().number()) {
             entered = directory.epoch().at(entered.number() + 1);
-            roster = new Roster(directory, ownKey, entered.number());
+            roster = roster.in(directory, entered.number());
             store.follow(roster);
             announced.clear();
             confirmations.enter(entered);

@@ -85,7 +85,7 @@ public final class NodeMembership extends MembershipMachine {
             DirectoryHost store,
             Directory directory,
             BiFunction<NodeIdentity, Host, NodeMachine> factory) {
-        super(host, store, directory, node.signer().publicKey());
+        super(host, store, new Roster(directory, node.signer().publicKey()));
         this.disk = disk;
         ownAddress = directory.signedAddressOf(node.signer().publicKey());
         amendments = new AmendmentPool(host);

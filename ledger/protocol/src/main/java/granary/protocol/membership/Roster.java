@@ -4,17 +4,18 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Guest;
-import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Role;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** A directory as the links of one node or client see it: what each key is called, and who dials whom. It is immutable. */
 public final class Roster {
+    /** What a client calls itself while its directory does not name its key. The nodes may know a later charter that does. */
+    private static final ClientId UNNAMED_CLIENT = new ClientId(-1, 0);
+
     private final Directory directory;
     private final PublicKey ownKey;
     private final long epochNumber;
@@ -26,25 +27,30 @@ public final class Roster {
     private final Peer self;
 
     public Roster(Directory directory, PublicKey ownKey) {
-        this(directory, ownKey, directory.epoch().number());
+        this(directory, ownKey, directory.epoch().number(), false);
     }
 
-    /** Creates the roster of a machine that is passing through an ended epoch on its way to the directory's. */
-    Roster(Directory directory, PublicKey ownKey, long epochNumber) {
+    private Roster(Directory directory, PublicKey ownKey, long epochNumber, boolean isClient) {
         this.directory = directory;
         this.ownKey = ownKey;
         this.epochNumber = epochNumber;
         names = new HashMap<>(directory.nodes());
         directory.nodes().forEach((key, peer) -> nodeKeys.put(peer, key));
-        List<Member> members = directory.epoch().members();
-        for (int member = 0; member < members.size(); member++) {
-            names.put(members.get(member).clientKey(), new ClientId(member, 0));
-        }
+        directory.epoch().clients().forEach((key, number) -> names.put(key, new ClientId(number, 0)));
         names.remove(PublicKey.NONE);
         for (Epoch epoch : directory.epoch().history()) {
             epoch.terms().seated().forEach(seat -> seatedSince.putIfAbsent(epoch.keyOf(seat), epoch.number()));
         }
-        self = nameOf(ownKey);
+        self = isClient ? names.getOrDefault(ownKey, UNNAMED_CLIENT) : nameOf(ownKey);
+    }
+
+    public static Roster ofClient(Directory directory, PublicKey ownKey) {
+        return new Roster(directory, ownKey, directory.epoch().number(), true);
+    }
+
+    /** Returns the same machine's roster for another directory. It may be passing through an ended epoch on its way to that one's. */
+    Roster in(Directory other, long epoch) {
+        return new Roster(other, ownKey, epoch, self instanceof ClientId);
     }
 
     public Directory directory() {

@@ -5,7 +5,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Epoch;
 
 /**
- * The register's counters for one member: its entries, accounts and holds. Every member has one from genesis on.
+ * The register's counters for one member: its entries, accounts and holds. Every member has one from genesis or its admission on.
  *
  * @param entries how many its accounts have had, and so the sequence number of the next
  * @param accounts how many it has, closed ones included
@@ -24,8 +24,7 @@ public record MemberBook(int member, long entries, int accounts, int holds, long
 
     /** The lowest number above all its accounts so far that this member may open. */
     public long nextAccount(Epoch epoch) {
-        long lowest = highestAccount + 1;
-        return lowest + Math.floorMod(member - lowest, epoch.members().size());
+        return epoch.numbering().nextAfter(member, highestAccount);
     }
 
     public MemberBook withAccount(long number) {

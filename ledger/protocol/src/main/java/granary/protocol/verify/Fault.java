@@ -7,6 +7,7 @@ public enum Fault {
     MALFORMED("the bytes are truncated or not in the ledger's format"),
     UNEXPECTED_MESSAGE("that message is not for this node, or not from that peer"),
     OVER_QUOTA("the sender is over its quota"),
+    READ_ONLY("an observer may only read"),
     BAD_SIGNATURE("a signature is not valid for this network"),
     UNKNOWN_SIGNER("a signer is not in the committee"),
     TOO_FEW_SIGNATURES("there are too few signatures"),

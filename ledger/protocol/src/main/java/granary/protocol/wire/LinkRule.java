@@ -1,11 +1,13 @@
 package granary.protocol.wire;
 
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Role;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
@@ -56,6 +58,9 @@ public record LinkRule(Peer from, Peer to) {
         if (from instanceof Outsider || to instanceof Outsider) {
             return isOfDirectory(message);
         }
+        if (from instanceof ClientId client && ClientId.isObserver(client.member()) && writes(message)) {
+            return false;
+        }
         if (!(from instanceof Guest || to instanceof Guest) || spansEpochs(message)) {
             return true;
         }
@@ -67,6 +72,12 @@ public record LinkRule(Peer from, Peer to) {
         }
         return from instanceof NodeId
                 || (to instanceof NodeId && (asksForStoredData(message) || helpsToCatchUp(message)));
+    }
+
+    private static boolean writes(Message message) {
+        return message instanceof ClientMessage.Submit
+                || message instanceof MembershipMessage.Amend
+                || (message instanceof StorageMessage && !asksForStoredData(message));
     }
 
     private static boolean isLeaver(Peer peer) {

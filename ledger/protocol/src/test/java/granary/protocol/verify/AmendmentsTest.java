@@ -28,9 +28,11 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Terms;
 import granary.protocol.genesis.Timing;
+import granary.protocol.transaction.Origins;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What signers and voters accept, among six members who have one seat each in ordering and storage. */
@@ -107,11 +109,57 @@ class AmendmentsTest {
 
     @Test
     void whatThisReleaseCannotDoIsRefused() {
+        assertThat(refusal(TERMS.withVersion(3))).startsWith("unsupported: this release cannot");
+    }
+
+    @Test
+    void membersAndObserversCanChangeButNotPassForOthers() {
         assertThat(List.of(
-                        TERMS.withVersion(3),
-                        TERMS.withObservers(List.of(new CharteredObserver("Auditor", key("new")))),
+                        observedBy("Auditor"),
+                        admitting(TERMS, new Member("Orchard", key("new"))),
                         TERMS.withMember(5, new Member("Bank 5", key("new")))))
-                .allSatisfy(terms -> assertThat(refusal(terms)).startsWith("unsupported: this release cannot"));
+                .allSatisfy(terms -> assertThat(refusal(terms)).isEmpty());
+        assertThat(List.of(
+                        observedBy("bank 5"),
+                        observedBy("7"),
+                        observedBy("A\nB"),
+                        observedBy("Bank 5 "),
+                        observedBy(""),
+                        admitting(TERMS, new Member("BANK 5", key("new"))),
+                        admitting(TERMS, new Member("Orchard", PublicKey.NONE)),
+                        TERMS.withMember(5, new Member("Bank 6", key("member:5"))),
+                        TERMS.withMember(5, new Member("Bank 5", PublicKey.NONE, key("new")))))
+                .allSatisfy(terms -> assertThat(refusal(terms)).startsWith("bad-members"));
+        assertThat(refusal(TERMS.withMember(5, new Member("Bank 5", key("new"), key("member:5")))))
+                .as("a replaced key would go on governing")
+                .startsWith("bad-key");
+    }
+
+    @Test
+    void thereCanBe255Members() {
+        Terms full = TERMS;
+        while (full.members().size() < 255) {
+            full = admitting(
+                    full,
+                    new Member(
+                            "Later " + full.members().size(),
+                            key("later " + full.members().size())));
+        }
+        assertThat(refusal(full)).isEmpty();
+        assertThat(enact(VERIFIER, full).epoch().numbering().numberOf(254, (1L << 44) - 1))
+                .isLessThan(Origins.ACCOUNT_LIMIT);
+        assertThat(refusal(admitting(full, new Member("Orchard", key("new")))))
+                .isEqualTo("bad-members: there are more than 255 members");
+    }
+
+    private static Terms observedBy(String name) {
+        return TERMS.withObservers(List.of(new CharteredObserver(name, key("new"))));
+    }
+
+    private static Terms admitting(Terms terms, Member member) {
+        return terms.withMembers(
+                Stream.concat(terms.members().stream(), Stream.of(member)).toList(),
+                Capacity.standard(terms.members().size() + 1, 6));
     }
 
     @Test

@@ -78,15 +78,33 @@ public final class Links implements Network {
             ConnectionHook hook,
             Monitor monitor,
             LinkListener listener) {
+        this(
+                loop,
+                new Roster(Directory.of(new Verifier(epoch, Ed25519.SCHEME)), signer.publicKey()),
+                signer,
+                handshakes,
+                hook,
+                monitor,
+                listener);
+    }
+
+    public Links(
+            EventLoop loop,
+            Roster first,
+            Signer signer,
+            Executor handshakes,
+            ConnectionHook hook,
+            Monitor monitor,
+            LinkListener listener) {
         this.loop = loop;
-        roster = new Roster(Directory.of(new Verifier(epoch, Ed25519.SCHEME)), signer.publicKey());
+        roster = first;
         this.hook = hook;
         this.monitor = monitor;
         this.listener = listener;
 
         tls = new Tls(this::roster, signer, handshakes);
         answerer = roster.self() instanceof ClientId ? new ChallengeAnswerer(this, signer, tls.certificate()) : null;
-        challenges = new DailyChallenges(epoch, signer);
+        challenges = new DailyChallenges(first.directory().epoch(), signer);
         admission = new LinkAdmission(this, links);
     }
 

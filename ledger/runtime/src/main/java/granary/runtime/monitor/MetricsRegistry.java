@@ -1,6 +1,5 @@
 package granary.runtime.monitor;
 
-import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.port.Monitor;
 import granary.protocol.verify.Fault;
@@ -62,7 +61,7 @@ public final class MetricsRegistry implements Monitor {
     public void blame(Peer peer, Fault fault) {
         String name = "blamed." + fault;
         count(name, 1);
-        var blame = new Blame(peer instanceof ClientId client ? "member:" + client.member() : peer.toString(), fault);
+        var blame = new Blame(peer.toString(), fault);
         boolean fits = blames.size() < MAX_BLAMES || blames.containsKey(blame);
         blames.computeIfAbsent(fits ? blame : new Blame("others", fault), _ -> new AtomicLong())
                 .incrementAndGet();

@@ -38,7 +38,7 @@ record ModelAccountRules(ModelParameters charter, ModelTransaction attempt, Mode
     void open(Operation.OpenAccount open) throws ModelRefusal {
         long number = open.account();
         ModelRefusal.unless(number >= 0 && number < 1L << 53, Outcome.NOT_PERMITTED);
-        int member = (int) (number % charter.members());
+        int member = charter.openerOf(number);
         ModelRefusal.unless(attempt.find(new RecordKey.OfAsset(open.asset())).isPresent(), Outcome.UNKNOWN_ASSET);
         ModelRefusal.unless(consent.ofMember(member), Outcome.MISSING_SIGNER);
         ModelRefusal.unless(attempt.find(new RecordKey.OfAccount(number)).isEmpty(), Outcome.ALREADY_EXISTS);

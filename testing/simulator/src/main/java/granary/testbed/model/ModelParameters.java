@@ -9,7 +9,12 @@ import java.util.List;
 
 /** All that the rules need of a charter. */
 public record ModelParameters(
-        List<PublicKey> memberKeys, List<RecordLimits> limits, long idSkewMillis, long idWindowMillis) {
+        int founders, List<PublicKey> memberKeys, List<RecordLimits> limits, long idSkewMillis, long idWindowMillis) {
+    public ModelParameters(
+            List<PublicKey> founderKeys, List<RecordLimits> limits, long idSkewMillis, long idWindowMillis) {
+        this(founderKeys.size(), founderKeys, limits, idSkewMillis, idWindowMillis);
+    }
+
     public static ModelParameters of(Genesis genesis) {
         return new ModelParameters(
                 genesis.members().stream().map(Member::clientKey).toList(),
@@ -21,10 +26,17 @@ public record ModelParameters(
     /** Returns the parameters from a charter's opening block on. The timing is that of genesis for ever. */
     ModelParameters under(Terms terms) {
         return new ModelParameters(
+                founders,
                 terms.members().stream().map(Member::clientKey).toList(),
                 terms.capacity().limits(),
                 idSkewMillis,
                 idWindowMillis);
+    }
+
+    /** Each later member has 2⁴⁴ numbers, and the founders take turns at the rest. */
+    int openerOf(long account) {
+        long block = account / (1L << 44) - 256;
+        return (int) (block >= founders && block < members() ? block : account % founders);
     }
 
     int members() {

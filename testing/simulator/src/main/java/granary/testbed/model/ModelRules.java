@@ -2,7 +2,9 @@ package granary.testbed.model;
 
 import granary.protocol.genesis.Terms;
 import granary.protocol.keys.Claim;
+import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
+import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
@@ -24,6 +26,7 @@ public final class ModelRules {
     private ModelParameters charter;
     private final ModelState records;
     private ModelClaimRules claims;
+    private int membersWithBooks;
     private final Map<UsedId, TransactionKey> usedIds = new HashMap<>();
 
     private record UsedId(long origin, TransactionId id) {}
@@ -31,6 +34,7 @@ public final class ModelRules {
     public ModelRules(ModelParameters charter, ModelState records) {
         this.charter = charter;
         this.records = records;
+        membersWithBooks = charter.members();
         claims = new ModelClaimRules(charter, records);
     }
 
@@ -56,8 +60,11 @@ public final class ModelRules {
         return isInWindow(body.id(), moment) && (claim == null || claims.isTimely(claim, moment));
     }
 
-    /** Every block begins with this. */
+    /** Every block begins with this: a new member gets its book, and the holds that are due expire. */
     public void sweep(ModelBlockTime moment) {
+        while (membersWithBooks < charter.members()) {
+            records.put(new MemberBook(membersWithBooks++, 0, 0, 0, -1), moment.height());
+        }
         records.holds().stream()
                 .filter(hold -> dueMillis(hold) < moment.timeMillis())
                 .sorted(Comparator.comparingLong(ModelRules::dueMillis).thenComparing(Hold::id))
@@ -70,7 +77,10 @@ public final class ModelRules {
     public void forgetEndedHolds(ModelBlockTime moment) {
         Map<Integer, List<Hold>> ended = records.holds().stream()
                 .filter(hold -> hold.state() != Hold.State.ACTIVE)
-                .collect(Collectors.groupingBy(hold -> (int) (hold.terms().from() % charter.members())));
+                .collect(Collectors.groupingBy(hold -> ((Account) records.latest(
+                                        new RecordKey.OfAccount(hold.terms().from()))
+                                .orElseThrow())
+                        .member()));
         ended.forEach((member, own) -> {
             int surplus = own.size() - charter.limits().get(member).holds();
             if (surplus > 0) {

@@ -4,10 +4,14 @@ import granary.protocol.charter.Amendment;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Charter;
 import granary.protocol.charter.SignedAddress;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.CharteredObserver;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
@@ -17,6 +21,7 @@ import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,6 +43,7 @@ import java.util.stream.Stream;
 public final class SimAmendment {
     private static final long USUAL_LIFETIME_MILLIS = 600_000;
     private static final long REPEAT_MILLIS = 500;
+    private static final int NEW_RESERVATION = 100;
 
     private final SimWorld world;
     private final Directory before;
@@ -60,7 +66,7 @@ public final class SimAmendment {
     /** Gives the seat a new key, whose node will run the program. The seat may be vacant, or the next at its committee's end. */
     public SimAmendment replace(NodeId seat, NodeFactory program) {
         Signer key = world.keys().signerNamed(seat + " " + world.random().nextLong());
-        var taken = new Seat(seat.index() % terms.members().size(), key.publicKey());
+        var taken = new Seat(seat.index() % world.genesis().members().size(), key.publicKey());
         Committee committee = terms.committee(seat.layer());
         terms = seat.index() == committee.size()
                 ? terms.withCommittee(new Committee(
@@ -83,6 +89,42 @@ public final class SimAmendment {
                 new Committee(layer, old.committee(layer).seats().subList(0, size))));
     }
 
+    /** Admits the next member, with a little of member 0's reservation, and its disperser and limits. */
+    public SimAmendment admit() {
+        int index = terms.members().size();
+        Capacity old = terms.capacity();
+        List<Integer> reservations = appended(old.reservations(), NEW_RESERVATION);
+        reservations.set(0, reservations.getFirst() - NEW_RESERVATION);
+        return change(_ -> terms.withMembers(
+                appended(
+                        terms.members(),
+                        new Member(
+                                "member " + index,
+                                world.keys().memberSigner(index).publicKey())),
+                new Capacity(
+                        old.perSecond(),
+                        reservations,
+                        appended(old.dispersers(), old.dispersers().getFirst()),
+                        appended(old.limits(), old.limitsOf(0)))));
+    }
+
+    public SimAmendment rekey(int member) {
+        PublicKey key =
+                world.keys().laterSigner(member, before.epoch().number() + 1).publicKey();
+        return change(old -> old.withMember(member, old.members().get(member).withClientKey(key)));
+    }
+
+    public SimAmendment remove(int member) {
+        return change(old -> old.withMember(member, old.members().get(member).removed()));
+    }
+
+    /** Makes these the only observers. */
+    public SimAmendment observedBy(Signer... keys) {
+        return change(old -> old.withObservers(Stream.of(keys)
+                .map(key -> new CharteredObserver("observer %.16s".formatted(key.publicKey()), key.publicKey()))
+                .toList()));
+    }
+
     public SimAmendment change(UnaryOperator<Terms> change) {
         terms = change.apply(terms);
         return this;
@@ -101,14 +143,16 @@ public final class SimAmendment {
     public Amendment signedBy(int... members) {
         Amendment amendment = Amendment.unsigned(charter());
         for (int member : members) {
-            amendment = amendment.signedBy(before.epoch(), member, world.keys().memberSigner(member));
+            amendment = amendment.signedBy(before.epoch(), member, world.keys().memberSigner(member, before.epoch()));
         }
         return amendment;
     }
 
     public Amendment signed() {
-        return signedBy(
-                IntStream.range(0, Amendment.signaturesNeeded(before.epoch())).toArray());
+        return signedBy(IntStream.range(0, before.epoch().members().size())
+                .filter(member -> before.epoch().members().get(member).governs())
+                .limit(Amendment.signaturesNeeded(before.epoch()))
+                .toArray());
     }
 
     /** The newcomers, in the order of their seats. They are created at the first call, and not started. */
@@ -157,6 +201,12 @@ public final class SimAmendment {
         long number = before.epoch().number() + 1;
         return world.epoch().knows(number)
                 && world.epoch().at(number).charterHash().equals(charter().hash());
+    }
+
+    private static <T> List<T> appended(List<T> list, T last) {
+        var longer = new ArrayList<>(list);
+        longer.add(last);
+        return longer;
     }
 
     private List<SignedAddress> addresses() {

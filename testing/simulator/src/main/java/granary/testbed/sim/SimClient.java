@@ -1,7 +1,7 @@
 package granary.testbed.sim;
 
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.membership.ClientMembership;
 import granary.protocol.membership.Directory;
@@ -20,8 +20,8 @@ public final class SimClient<M extends Machine> extends SimProcess {
     private final Function<Host, M> program;
     private @Nullable M machine;
 
-    SimClient(SimWorld world, int number, int member, Directory given, Function<Host, M> program) {
-        super(world, number, new ClientId(member, 0), given.epoch().keyOf(new MemberId(member)), given);
+    SimClient(SimWorld world, int number, int member, PublicKey key, Directory given, Function<Host, M> program) {
+        super(world, number, new ClientId(member, 0), key, given);
         this.given = given;
         this.member = member;
         this.program = program;

@@ -43,7 +43,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
 
     SimProcess(SimWorld world, int number, Peer name, PublicKey key, Directory directory) {
         this.key = key;
-        roster = new Roster(directory, key);
+        roster = rosterOf(directory);
         this.world = world;
         this.number = number;
         this.monitor = new SimMonitor(this);
@@ -54,7 +54,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** Starts a new life, unless one is running. */
     public void start() {
         if (incarnation == null) {
-            roster = new Roster(storedDirectory(), key);
+            roster = rosterOf(storedDirectory());
             var born = new SimIncarnation(this);
             incarnation = born;
             vanished = false;
@@ -250,5 +250,9 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** The links that this process believes are up. A peer has two if it has a twin. */
     final Map<Peer, List<LinkEnd>> endsByPeer() {
         return endsByPeer;
+    }
+
+    private Roster rosterOf(Directory directory) {
+        return this instanceof SimClient ? Roster.ofClient(directory, key) : new Roster(directory, key);
     }
 }

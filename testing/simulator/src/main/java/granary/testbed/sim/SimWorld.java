@@ -5,6 +5,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
 import granary.protocol.membership.Directory;
@@ -141,7 +142,13 @@ public final class SimWorld {
 
     /** Starts a client that is built for the directory's epoch. */
     public <M extends Machine> SimClient<M> startClient(int member, Directory given, Function<Host, M> program) {
-        var client = new SimClient<>(this, processes.size(), member, given, program);
+        return startClient(member, given.epoch().keyOf(new MemberId(member)), given, program);
+    }
+
+    /** Starts a member's or an observer's client, whose key the directory need not name. */
+    public <M extends Machine> SimClient<M> startClient(
+            int member, PublicKey key, Directory given, Function<Host, M> program) {
+        var client = new SimClient<>(this, processes.size(), member, key, given, program);
         add(client);
         client.start();
         return client;

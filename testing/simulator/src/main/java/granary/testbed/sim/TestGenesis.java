@@ -7,6 +7,7 @@ import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
@@ -158,6 +159,22 @@ public final class TestGenesis {
 
     public Signer memberSigner(int member) {
         return signerNamed("client " + member);
+    }
+
+    /** The key that the charter of that epoch gives the member, if it replaces its key. */
+    public Signer laterSigner(int member, long epoch) {
+        return signerNamed("client " + member + " from epoch " + epoch);
+    }
+
+    /** The member must have a client key in that epoch. */
+    public Signer memberSigner(int member, Epoch epoch) {
+        return Stream.concat(
+                        Stream.of(memberSigner(member)),
+                        epoch.history().stream().map(since -> laterSigner(member, since.number())))
+                .filter(key ->
+                        key.publicKey().equals(epoch.members().get(member).clientKey()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A transfer signed alone, by the payer's key. */

@@ -1,6 +1,7 @@
 package granary.testbed.bench;
 
 import granary.localnet.LocalAmendment;
+import granary.localnet.LocalMemberChange;
 import granary.localnet.NodeHome;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
@@ -68,9 +69,11 @@ final class NodeReplacements {
     private void replace(Set<NodeId> nodes) {
         try {
             var amendment = new LocalAmendment(benchNetwork.network(), this::start, TIMEOUT, progress);
-            amendment.enact(nodes, Set.of(), OptionalInt.empty()).ifPresent(refusal -> {
-                throw new SetupException(refusal.toString());
-            });
+            amendment
+                    .enact(nodes, Set.of(), OptionalInt.empty(), LocalMemberChange.NONE)
+                    .ifPresent(refusal -> {
+                        throw new SetupException(refusal.toString());
+                    });
             progress.accept("epoch %d has begun"
                     .formatted(benchNetwork.network().epoch().number()));
             failed.addAll(amendment.retireLeavers());

@@ -3,11 +3,11 @@ package granary.cli.folder;
 import granary.cli.terminal.CommandDeadline;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
-import granary.client.keys.Claimant;
 import granary.client.keys.KeyProgress;
 import granary.client.keys.PaymentKeys;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
+import granary.member.ceremony.MemberFolder;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
@@ -85,11 +85,15 @@ public final class ClientSession implements AutoCloseable {
     public static String advice(LedgerAccess ledger) {
         return ledger.epoch().nodes().stream().noneMatch(ledger::mayBeRunning)
                 ? "The ledger is not running; ./granary up resumes it."
-                : "./granary status shows whether each layer has its quorum.";
+                : "./granary status shows whether each layer has its quorum."
+                        + (ledger instanceof MemberLedgerAccess
+                                ? " No node answers a key that a charter has taken away."
+                                : "");
     }
 
     /** Checks the transaction's bytes and the member's key, which is all that could stop it from being sent. */
     public void prepareToSend(Transaction transaction) {
+        MemberFolder.requireMember(member);
         try {
             verifier.batches()
                     .transactions(List.of(transaction.bytes()))
@@ -171,11 +175,7 @@ public final class ClientSession implements AutoCloseable {
      */
     public PaymentKeys paymentKeys(KeyLog log, Duration timeout, Consumer<String> progress) {
         PaymentKeys keys = keyLogs.computeIfAbsent(
-                log,
-                _ -> PaymentKeys.open(
-                        ledger.dir().resolve(KEY_CACHE),
-                        client(),
-                        new Claimant(ledger.genesis(), member, ledger.clientKey(member), log)));
+                log, _ -> PaymentKeys.open(ledger.dir().resolve(KEY_CACHE), client(), ledger.claimant(member, log)));
         Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
         while (true) {
             long read = keys.progress().read();

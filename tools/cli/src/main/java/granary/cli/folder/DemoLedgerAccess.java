@@ -1,7 +1,7 @@
 package granary.cli.folder;
 
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
-import granary.localnet.DemoKeys;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.localnet.NodeReport;
@@ -36,7 +36,8 @@ public record DemoLedgerAccess(LocalNetwork network) implements LedgerAccess {
 
     @Override
     public int memberFor(long account) {
-        return DemoKeys.memberOf(account);
+        int own = epoch().memberOf(account);
+        return epoch().hasClientKey(own) ? own : defaultMember();
     }
 
     @Override
@@ -51,7 +52,12 @@ public record DemoLedgerAccess(LocalNetwork network) implements LedgerAccess {
 
     @Override
     public Signer clientKey(int member) {
-        return network.keys().memberClient(member);
+        return network.clientKey(member);
+    }
+
+    @Override
+    public PaymentSecret paymentSecret(int member) {
+        return PaymentSecret.of(epoch(), network.keys().memberClient(member));
     }
 
     @Override

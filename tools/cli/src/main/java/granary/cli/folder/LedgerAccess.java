@@ -1,5 +1,7 @@
 package granary.cli.folder;
 
+import granary.client.keys.Claimant;
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NodeReport;
@@ -9,6 +11,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.membership.Address;
 import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
@@ -52,6 +55,11 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
         return directory().epoch();
     }
 
+    /** Returns the epoch, having asked the nodes if a charter may have been enacted without this folder. */
+    default Epoch newestEpoch() {
+        return epoch();
+    }
+
     default Verifier verifier() {
         return directory().verifier();
     }
@@ -68,6 +76,12 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
     int defaultMember();
 
     Signer clientKey(int member);
+
+    PaymentSecret paymentSecret(int member);
+
+    default Claimant claimant(int member, KeyLog log) {
+        return new Claimant(genesis(), member, clientKey(member), paymentSecret(member), log);
+    }
 
     /** Returns the key that the account has unless it was given another. */
     Signer accountKey(long account);

@@ -1,5 +1,6 @@
 package granary.cli.folder;
 
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.client.trade.SafeText;
 import granary.localnet.NodeReport;
@@ -7,6 +8,7 @@ import granary.member.ceremony.MemberFolder;
 import granary.member.charter.NewestDirectory;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
@@ -17,8 +19,10 @@ import granary.protocol.membership.Directory;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectoryFile;
 import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
+import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +52,24 @@ final class MemberLedgerAccess implements LedgerAccess {
         this.folder = folder;
         genesis = folder.genesis();
         known = DirectorySource.besideGenesis(genesis, folder.genesisFile()).withContacts(contacts);
-        self = folder.numberIn(genesis);
+        try {
+            self = folder.numberIn(folder.wasNamedBy(epoch()) ? epoch() : newestEpoch());
+        } catch (SetupException e) {
+            close();
+            throw e;
+        }
+    }
+
+    @Override
+    public Epoch newestEpoch() {
+        NewestDirectory.askedOf(operator(), STATUS_TIMEOUT)
+                .ifPresent(newest -> DirectoryFile.write(DirectoryFile.beside(genesisFile()), newest));
+        return epoch();
+    }
+
+    @Override
+    public PaymentSecret paymentSecret(int member) {
+        return folder.paymentSecret();
     }
 
     @Override

@@ -3,9 +3,7 @@ package granary.cli.folder;
 import granary.client.trade.SafeText;
 import granary.protocol.genesis.Member;
 import granary.runtime.SetupException;
-import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,13 +19,14 @@ public final class MemberOption {
         if (member == null) {
             return OptionalInt.empty();
         }
-        List<Member> members = ledger.genesis().members();
-        return OptionalInt.of(IntStream.range(0, members.size())
-                .filter(number -> Integer.toString(number).equals(member)
-                        || members.get(number).name().equalsIgnoreCase(member))
-                .findFirst()
-                .orElseThrow(() -> new SetupException("there is no member %s. They are numbered 0 to %d"
-                        .formatted(SafeText.quoted(String.valueOf(member)), members.size() - 1))));
+        OptionalInt known = Member.numberOf(member, ledger.epoch().members());
+        return known.isPresent()
+                ? known
+                : OptionalInt.of(Member.numberOf(member, ledger.newestEpoch().members())
+                        .orElseThrow(() -> new SetupException("there is no member %s. They are numbered 0 to %d"
+                                .formatted(
+                                        SafeText.quoted(String.valueOf(member)),
+                                        ledger.epoch().members().size() - 1))));
     }
 
     /** Returns the given member. In a member's own folder, that member is the default. */

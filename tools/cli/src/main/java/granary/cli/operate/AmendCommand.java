@@ -5,6 +5,7 @@ import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.answer.Answer;
 import granary.localnet.LocalAmendment;
+import granary.localnet.LocalMemberChange;
 import granary.localnet.LocalNetwork;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.charter.AmendmentRefusal;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +37,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "amend",
         description =
-                "Change the running local network's nodes or capacity, by one charter. Members on separate machines use 'charter'.")
+                "Change the running local network's nodes, members or capacity, by one charter. Members on separate machines use 'charter'.")
 public final class AmendCommand extends BaseCommand implements Callable<Integer> {
     private static final Pattern RANGE = Pattern.compile("(.*)-(\\d{1,3})");
 
@@ -62,6 +64,30 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     Integer capacity;
 
     @Option(
+            names = "--admit",
+            paramLabel = "NAME",
+            description = "Admit a member, under the next number. May be repeated.")
+    List<String> admitted = new ArrayList<>();
+
+    @Option(
+            names = "--rekey-member",
+            paramLabel = "MEMBER",
+            description = "Give the member of this number or name a new client key. May be repeated.")
+    List<String> rekeyed = new ArrayList<>();
+
+    @Option(
+            names = "--observer",
+            paramLabel = "NAME=KEY",
+            description = "Let the key that 'charter apply --observer' printed read and audit.")
+    Map<String, String> observers = new LinkedHashMap<>();
+
+    @Option(
+            names = "--remove",
+            paramLabel = "NAME",
+            description = "Take away the keys of a member or an observer. A member's accounts stay.")
+    Set<String> removed = new TreeSet<>();
+
+    @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
             description = "When the charter lapses, if it has not been enacted (default: 600).")
@@ -71,8 +97,10 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     public Integer call() {
         Set<NodeId> newSeats = seatsIn(replaced);
         Set<NodeId> vacated = seatsIn(expelled);
-        if (newSeats.isEmpty() && vacated.isEmpty() && capacity == null) {
-            throw new SetupException("say what to change, with --replace, --expel or --capacity");
+        var members = new LocalMemberChange(admitted, rekeyed, removed, CharterDraftCommand.keysIn(observers));
+        if (newSeats.isEmpty() && vacated.isEmpty() && capacity == null && members.equals(LocalMemberChange.NONE)) {
+            throw new SetupException(
+                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer or --remove");
         }
         if (!Collections.disjoint(newSeats, vacated)) {
             throw new SetupException("a node cannot be both replaced and expelled");
@@ -83,7 +111,7 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
             var amendment = new LocalAmendment(
                     network, homes -> network.startIn(homes, network.nodeProgram()), timeout, common::progress);
             Optional<AmendmentRefusal> refusal = amendment.enact(
-                    newSeats, vacated, capacity == null ? OptionalInt.empty() : OptionalInt.of(capacity));
+                    newSeats, vacated, capacity == null ? OptionalInt.empty() : OptionalInt.of(capacity), members);
             return refusal.isPresent() ? CharterCommand.refused(common, refusal.get()) : confirm(network, amendment);
         } catch (TimeoutException e) {
             String why = String.valueOf(e.getMessage());

@@ -10,12 +10,14 @@ import granary.cli.terminal.UserFiles;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.custody.KeyFiles;
+import granary.member.ceremony.KeyRotation;
 import granary.member.ceremony.MemberFolder;
 import granary.member.charter.AmendmentDraft;
 import granary.member.charter.Newcomer;
 import granary.member.node.HostAndPort;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Charter;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,11 +47,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "charter",
         description =
-                "Change a network's nodes, capacity or governance keys while it runs. The steps are listed in order.",
+                "Change a network's nodes, members, keys or capacity while it runs. The steps are listed in order.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             CharterCommand.GovernanceKey.class,
             CharterCommand.Offer.class,
+            CharterKeyCommands.Apply.class,
+            CharterKeyCommands.Rekey.class,
             CharterDraftCommand.class,
             CharterCommand.Read.class,
             CharterCommand.Sign.class,
@@ -96,10 +101,9 @@ public final class CharterCommand extends BaseCommand {
         @Override
         public Integer call() {
             MemberFolder folder = MemberFolder.open(common.dir());
-            Genesis genesis = folder.genesis();
             UserFiles.requireWritable(out);
-            var newcomer = new Newcomer(seat, folder.numberIn(genesis), folder.newNodeAt(HostAndPort.parse(address)));
-            newcomer.write(out, genesis);
+            var newcomer = new Newcomer(seat, folder.memberNumber(), folder.newNodeAt(HostAndPort.parse(address)));
+            newcomer.write(out, folder.epoch());
             String key = newcomer.address().key().toString();
             common.print(
                     new TreeMap<>(Map.of("node", seat.toString(), "key", key)),
@@ -156,14 +160,23 @@ public final class CharterCommand extends BaseCommand {
 
         /** A drafter could put a key of its own under another member's name. */
         private static List<String> strangersIn(AmendmentDraft draft, MemberFolder folder) {
-            int self = folder.numberIn(draft.verifier().genesis());
+            Epoch present = draft.verifier().epoch();
+            int self = present.clients().getOrDefault(folder.memberKey().publicKey(), -1);
+            if (!present.hasClientKey(self)) {
+                return List.of();
+            }
             Terms next = draft.charter().terms();
-            return next.newcomersSince(draft.verifier().epoch().terms()).stream()
+            PublicKey clientKey = next.members().get(self).clientKey();
+            Stream<String> aboutKey = clientKey.equals(folder.memberKey().publicKey())
+                            || new KeyRotation(folder).leadsTo(clientKey)
+                    ? Stream.empty()
+                    : Stream.of("it takes away your client key, and gives you none that was made in " + folder.dir());
+            Stream<String> aboutNodes = next.newcomersSince(present.terms()).stream()
                     .filter(node -> next.seat(node).member() == self
                             && !folder.hasNodeKey(next.seat(node).key()))
                     .map(node -> "the newcomer for %s is said to be yours, but its key was not made in %s"
-                            .formatted(node, folder.dir()))
-                    .toList();
+                            .formatted(node, folder.dir()));
+            return Stream.concat(aboutKey, aboutNodes).toList();
         }
     }
 

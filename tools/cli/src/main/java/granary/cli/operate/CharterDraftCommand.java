@@ -5,6 +5,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.member.ceremony.PublicFiles;
 import granary.member.charter.AmendmentDraft;
+import granary.member.charter.MemberChange;
 import granary.member.charter.Newcomer;
 import granary.member.charter.TermsChange;
 import granary.protocol.charter.AmendmentRefusal;
@@ -20,11 +21,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +97,30 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
     Map<String, String> governanceKeys = new TreeMap<>();
 
     @Option(
+            names = "--admit",
+            paramLabel = "NAME=KEY",
+            description = "Admit a member, with the key that 'charter apply' printed.")
+    Map<String, String> admitted = new LinkedHashMap<>();
+
+    @Option(
+            names = "--client-key",
+            paramLabel = "MEMBER=KEY",
+            description = "Replace a member's client key by the one that 'charter rekey' printed.")
+    Map<String, String> clientKeys = new TreeMap<>();
+
+    @Option(
+            names = "--observer",
+            paramLabel = "NAME=KEY",
+            description = "Let the key that 'charter apply --observer' printed read and audit.")
+    Map<String, String> observers = new LinkedHashMap<>();
+
+    @Option(
+            names = "--remove",
+            paramLabel = "NAME",
+            description = "Take away the keys of a member or an observer. A member's accounts stay.")
+    Set<String> removed = new TreeSet<>();
+
+    @Option(
             names = "--days",
             paramLabel = "N",
             description =
@@ -141,8 +169,7 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
         expelled.forEach(node -> seat.accept(node, Seat.VACANT));
         var lanes = new TreeMap<String, Integer>();
         dispersers.forEach((member, node) -> lanes.put(member, CeremonyCommand.Assemble.disperserIndex(node)));
-        var keys = new TreeMap<String, PublicKey>();
-        governanceKeys.forEach((member, key) -> keys.put(member, PublicFiles.key(key)));
+
         return new TermsChange(
                 seats,
                 sizes,
@@ -151,6 +178,13 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
                 lanes,
                 maxAccounts,
                 maxHolds,
-                keys);
+                keysIn(governanceKeys),
+                new MemberChange(keysIn(admitted), keysIn(clientKeys), removed, keysIn(observers)));
+    }
+
+    static Map<String, PublicKey> keysIn(Map<String, String> typed) {
+        var keys = new LinkedHashMap<String, PublicKey>();
+        typed.forEach((name, key) -> keys.put(name, PublicFiles.key(key)));
+        return keys;
     }
 }

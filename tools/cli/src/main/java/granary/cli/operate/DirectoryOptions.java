@@ -26,12 +26,14 @@ final class DirectoryOptions {
     private List<String> contacts = new ArrayList<>();
 
     LedgerAccess open(CommonOptions common) {
-        return LedgerAccess.open(
-                common.dir(),
-                contacts.stream()
-                        .map(HostAndPort::parse)
-                        .map(at -> new Address(at.host(), at.port()))
-                        .toList());
+        return LedgerAccess.open(common.dir(), contacts());
+    }
+
+    List<Address> contacts() {
+        return contacts.stream()
+                .map(HostAndPort::parse)
+                .map(at -> new Address(at.host(), at.port()))
+                .toList();
     }
 
     /** Returns what the nodes know, and keeps it in the folder. Throws if none answers. */

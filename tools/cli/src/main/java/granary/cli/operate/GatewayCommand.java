@@ -115,6 +115,7 @@ public final class GatewayCommand extends BaseCommand {
                         ledger.genesisFile(),
                         member,
                         ledger.clientKey(member),
+                        ledger.paymentSecret(member),
                         ledger.wallet(),
                         new RouteFile(common.dir()));
             }

@@ -1,8 +1,8 @@
 package granary.cli.operate;
 
+import granary.cli.folder.DemoLedgerAccess;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
-import granary.localnet.DemoKeys;
 import granary.localnet.LocalNetwork;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
@@ -39,11 +39,10 @@ final class SmokeTransfer {
                 Bytes.EMPTY);
         Transaction transaction =
                 Transaction.signTogether(genesis, List.of(body), signers).getFirst();
-        int member = DemoKeys.memberOf(HERE);
+        int member = new DemoLedgerAccess(network).memberFor(HERE);
         var known = DirectorySource.of(network.directory());
         try (var runtime = new ClientRuntime(1);
-                var client = GranaryClient.connect(
-                        runtime, known, member, network.keys().memberClient(member))) {
+                var client = GranaryClient.connect(runtime, known, member, network.clientKey(member))) {
             return client.submit(transaction, TIMEOUT).join();
         }
     }

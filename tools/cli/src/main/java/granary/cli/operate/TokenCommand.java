@@ -9,7 +9,6 @@ import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.keys.Claimant;
 import granary.client.keys.PaymentKeys;
-import granary.client.keys.PaymentSecret;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.gateway.GatewayConfig;
@@ -202,9 +201,9 @@ final class TokenCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 int member = ledger.defaultMember();
-                var claimant = new Claimant(ledger.genesis(), member, ledger.clientKey(member), KeyLog.TOKENS);
+                Claimant claimant = ledger.claimant(member, KeyLog.TOKENS);
                 try (PaymentKeys log = PaymentKeys.open(config.keyCache(), session.client(), claimant)) {
-                    return new Revocations(log, PaymentSecret.of(ledger.genesis(), claimant.memberKey()))
+                    return new Revocations(log, claimant.secret())
                             .revoke(revoked.sha256(), PaymentKeys.within(timeout.duration()));
                 }
             }

@@ -14,6 +14,7 @@ import granary.gateway.GatewayConfig;
 import granary.gateway.keys.OldGateway;
 import granary.gateway.watch.TransactionArchive;
 import granary.protocol.genesis.Timing;
+import granary.protocol.keys.KeyLog;
 import granary.runtime.ClientRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,9 +98,7 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
                 ledger.dir().resolve(ClientSession.KEY_CACHE),
                 session.client(),
                 (height, wanted, timeLeft) -> archive.fetch(height, wanted, timeLeft, _ -> {}),
-                ledger.genesis(),
-                member,
-                ledger.clientKey(member),
+                ledger.claimant(member, KeyLog.REQUESTS),
                 progress);
     }
 

@@ -2,7 +2,6 @@ package granary.cli.pay;
 
 import granary.cli.terminal.ExitCode;
 import granary.client.keys.PaymentKeys;
-import granary.client.keys.PaymentSecret;
 import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Json;
 import granary.gateway.http.ProblemException;
@@ -60,8 +59,7 @@ final class RequestSubject implements PaymentSubject {
 
     private static RequestKeys keysOf(Context context) {
         PaymentKeys log = context.keys(KeyLog.REQUESTS);
-        return new RequestKeys(
-                log, PaymentSecret.of(log.claimant().genesis(), log.claimant().memberKey()));
+        return new RequestKeys(log, log.claimant().secret());
     }
 
     private static void print(RequestState state, Context context) {

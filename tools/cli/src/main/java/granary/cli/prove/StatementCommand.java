@@ -133,7 +133,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
             UserFiles.writeOrFail(
-                    path, Camt053.of(file.statement(), known.genesis(), ibans, System.currentTimeMillis())::writeTo);
+                    path, Camt053.of(file.statement(), known, ibans, System.currentTimeMillis())::writeTo);
         } else {
             UserFiles.writeOrFail(path, textOf(file, known, hasSuffix(path, ".csv")));
         }

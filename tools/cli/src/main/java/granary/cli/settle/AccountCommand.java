@@ -216,7 +216,7 @@ public final class AccountCommand extends BaseCommand {
                             "%s (%d)"
                                     .formatted(
                                             proofBundle
-                                                    .genesis()
+                                                    .epoch()
                                                     .members()
                                                     .get(account.member())
                                                     .name(),

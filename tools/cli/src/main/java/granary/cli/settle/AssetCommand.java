@@ -193,7 +193,7 @@ public final class AssetCommand extends BaseCommand {
                     .seal()
                     .height();
             String member =
-                    proofBundle.genesis().members().get(asset.id().member()).name();
+                    proofBundle.epoch().members().get(asset.id().member()).name();
             var table = new TextTable()
                     .row("Asset", asset.id())
                     .row("Is", OperationDescriptions.of(asset.goods()))
@@ -221,13 +221,13 @@ public final class AssetCommand extends BaseCommand {
                 OptionalInt only = member.given(ledger);
                 IntStream members = only.isPresent()
                         ? only.stream()
-                        : IntStream.range(0, ledger.genesis().members().size());
+                        : IntStream.range(0, ledger.newestEpoch().members().size());
                 List<Asset> assets = read(members, session);
                 var table = new TextTable().row("ASSET", "ISSUED", "BY", "IS");
                 assets.forEach(asset -> table.row(
                         asset.id(),
                         Amounts.grouped(asset.issued(), asset.goods().scale()),
-                        ledger.genesis().members().get(asset.id().member()).name(),
+                        ledger.epoch().members().get(asset.id().member()).name(),
                         OperationDescriptions.of(asset.goods())));
                 common.print(
                         Map.of(

@@ -12,7 +12,6 @@ import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.keys.KeyView;
 import granary.client.keys.KeyedNote;
-import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
@@ -100,7 +99,7 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
         int self = member.orSelf(ledger);
         var log =
                 new RunLog(session.paymentKeys(KeyLog.RUNS, timeout.duration(), common::progress), timeout.duration());
-        var keys = new ImportKeys(PaymentSecret.of(ledger.genesis(), ledger.clientKey(self)));
+        var keys = new ImportKeys(ledger.paymentSecret(self));
         KeyView first = log.viewNow();
         boolean wasSent = first.find(keys.source(path)).isPresent();
         common.sending().earlierTryMayHaveSent(wasSent);

@@ -199,6 +199,6 @@ public final class NettingCommand extends BaseCommand {
     }
 
     private static String nameOf(int member, ProofBundle proofBundle) {
-        return SafeText.of(proofBundle.genesis().members().get(member).name());
+        return SafeText.of(proofBundle.epoch().members().get(member).name());
     }
 }

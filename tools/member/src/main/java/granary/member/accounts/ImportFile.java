@@ -7,6 +7,7 @@ import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.member.csv.BadRows;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Member;
 import granary.protocol.register.Account;
 import granary.protocol.register.MemberBook;
@@ -46,15 +47,16 @@ public final class ImportFile {
         this.file = file;
         this.member = member;
         List<String> names =
-                proofBundle.genesis().members().stream().map(Member::name).toList();
+                proofBundle.epoch().members().stream().map(Member::name).toList();
+        AccountNumbering numbering = proofBundle.epoch().numbering();
         var assets = new HashMap<String, AssetId>();
         var bad = new BadRows(file);
-        LongFunction<Keyring> bySerial = serial -> ownKeys.apply(ListedAccount.numberOf(serial, member, names.size()));
+        LongFunction<Keyring> bySerial = serial -> ownKeys.apply(numbering.numberOf(member, serial));
         for (ListedAccount.OnLine line : ListedAccount.read(file, bySerial, bad).reversed()) {
             ListedAccount listed = line.account();
             bad.check(line.line(), () -> {
                 AssetId asset = assets.computeIfAbsent(listed.asset(), _ -> listed.assetId(member, names));
-                long number = ListedAccount.numberOf(listed.serial(), member, names.size());
+                long number = numbering.numberOf(member, listed.serial());
                 var row = new ImportRow(
                         new OpenAccount(number, asset, listed.keys()), listed.minorUnits(proofBundle.scale(asset)));
                 byAccount.put(number, new Line(line.line(), row));

@@ -1,5 +1,6 @@
 package granary.member.ceremony;
 
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.custody.KeyFiles;
 import granary.custody.KeyFiles.NewKey;
@@ -10,9 +11,12 @@ import granary.member.node.HostAndPort;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Member;
+import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
@@ -21,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * member.key                   signs genesis, and lets the member's clients connect
+ * member.next.key              replaces it, once a charter has named it
+ * observer.key                 in its place, if the owner is an observer
+ * payments.secret              names the member's payment keys, once member.key is not its first
  * accounts.key                 spends from those of its accounts that have no key of their own
  * keys/NAME.key                any others that it has made for accounts
  * nodes/PUBLIC_KEY.key         one for each node
@@ -41,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class MemberFolder {
-    private static final String MEMBER_KEY = "member.key";
+    static final String MEMBER_KEY = "member.key";
+    private static final String OBSERVER_KEY = "observer.key";
 
     private final Path dir;
 
@@ -54,7 +63,7 @@ public final class MemberFolder {
     }
 
     public static boolean exists(Path dir) {
-        return Files.exists(dir.resolve(MEMBER_KEY));
+        return Files.exists(new MemberFolder(dir).clientKeyFile());
     }
 
     public static MemberFolder open(Path dir) {
@@ -110,6 +119,36 @@ public final class MemberFolder {
         return folder;
     }
 
+    /** Makes the folder of somebody whom a charter is to admit to a running network, as a member or as an observer. */
+    public static MemberFolder ofApplicant(Path dir, Path agreedFile, boolean observes, KeyProtection protection) {
+        var _ = GenesisFile.readAgreed(agreedFile);
+        GenesisProposal agreed = GenesisProposal.read(agreedFile);
+        if (Files.exists(dir)) {
+            throw SecretFiles.existsAlready(dir);
+        }
+        NewKey clientKey = KeyFiles.generate(protection, observes ? "observer" : "member");
+        Optional<NewKey> forAccounts =
+                observes ? Optional.empty() : Optional.of(KeyFiles.generate(protection, "accounts"));
+        var folder = new MemberFolder(dir);
+        try {
+            SecretFiles.createFolder(dir);
+        } catch (IOException e) {
+            throw new SetupException("cannot make the folder " + dir + ": " + e, e);
+        }
+        agreed.write(folder.genesisFile());
+        forAccounts.ifPresent(key -> key.writeTo(folder.accountsKeyFile()));
+        folder.memberKey = clientKey.writeTo(dir.resolve(observes ? OBSERVER_KEY : MEMBER_KEY));
+        return folder;
+    }
+
+    /** Refuses an observer's number. */
+    public static int requireMember(int number) {
+        if (ClientId.isObserver(number)) {
+            throw new SetupException("this is an observer's folder. It can read and audit, but sign and send nothing");
+        }
+        return number;
+    }
+
     public Path dir() {
         return dir;
     }
@@ -136,7 +175,7 @@ public final class MemberFolder {
 
     public synchronized Signer memberKey() {
         if (memberKey == null) {
-            memberKey = KeyFiles.read(dir.resolve(MEMBER_KEY));
+            memberKey = KeyFiles.read(clientKeyFile());
         }
         return memberKey;
     }
@@ -150,14 +189,21 @@ public final class MemberFolder {
 
     /** Returns the files of the member's key and the accounts' key, where they exist. */
     public List<Path> keyFiles() {
-        return Stream.of(dir.resolve(MEMBER_KEY), accountsKeyFile())
+        return Stream.of(clientKeyFile(), accountsKeyFile())
                 .filter(Files::exists)
                 .toList();
     }
 
     /** Returns the member's wallet. The member must have joined a network. */
     public Wallet wallet() {
-        return new MemberWallet(numberIn(genesis()), memberKey(), accountsKey(), new KeyFolder(dir));
+        return new MemberWallet(memberNumber(), memberKey(), accountsKey(), new KeyFolder(dir));
+    }
+
+    /** Throws unless the folder has the secret under which the member has always paid, or the key that makes it. */
+    public PaymentSecret paymentSecret() {
+        int member = memberNumber();
+        Path file = dir.resolve(PaymentSecret.FILE);
+        return Files.exists(file) ? PaymentSecret.read(file, epoch(), member) : PaymentSecret.of(epoch(), memberKey());
     }
 
     /** Signs only if the member's own part is exactly what it described. Returns how it differs otherwise. */
@@ -173,7 +219,10 @@ public final class MemberFolder {
     public GenesisProposal join(Path agreedFile) {
         Genesis genesis = GenesisFile.readAgreed(agreedFile);
         GenesisProposal agreed = GenesisProposal.read(agreedFile);
-        var _ = numberIn(genesis);
+        if (!wasNamedBy(
+                Files.exists(genesisFile()) && genesis().network().equals(genesis.network()) ? epoch() : genesis)) {
+            throw new SetupException("the owner of " + dir + " is not a member of this network");
+        }
         if (Files.exists(genesisFile()) && !genesis().network().equals(genesis.network())) {
             throw new SetupException(dir + " has joined another network, and a member's folder serves only one");
         }
@@ -189,9 +238,34 @@ public final class MemberFolder {
         return GenesisFile.readAgreed(genesisFile());
     }
 
-    public int numberIn(Genesis genesis) {
-        return GenesisProposal.holderOf(memberKey().publicKey(), genesis)
-                .orElseThrow(() -> new SetupException("the owner of " + dir + " is not a member of this network"));
+    /** The newest epoch that the folder knows of. */
+    public Epoch epoch() {
+        return DirectorySource.besideGenesis(genesis(), genesisFile())
+                .directory()
+                .epoch();
+    }
+
+    /** Whether that epoch or an earlier one has this folder's key. */
+    public boolean wasNamedBy(Epoch known) {
+        return known.history().reversed().stream()
+                .anyMatch(epoch -> epoch.clients().containsKey(memberKey().publicKey()));
+    }
+
+    /** The owner's number in that epoch, as a member or as an observer. */
+    public int numberIn(Epoch epoch) {
+        Integer number = epoch.clients().get(memberKey().publicKey());
+        if (number == null) {
+            throw new SetupException(
+                    wasNamedBy(epoch)
+                            ? "a charter has replaced or removed the key in " + clientKeyFile()
+                            : "the owner of " + dir
+                                    + " is not a member of this network: no charter has named its key yet, or no node answered");
+        }
+        return number;
+    }
+
+    public int memberNumber() {
+        return requireMember(numberIn(epoch()));
     }
 
     /** Makes and keeps the key of a node that this member offers for a seat. */
@@ -226,6 +300,10 @@ public final class MemberFolder {
 
     Path nodes() {
         return dir.resolve("nodes");
+    }
+
+    private Path clientKeyFile() {
+        return dir.resolve(Files.exists(dir.resolve(OBSERVER_KEY)) ? OBSERVER_KEY : MEMBER_KEY);
     }
 
     private Path accountsKeyFile() {

@@ -59,7 +59,7 @@ public final class NodeFolder {
         directory = DirectorySource.besideGenesis(genesis, owner.genesisFile()).directory();
         Terms terms = chosen.apply(directory);
         indexing = IndexMode.suggestedFor(node, directory.epoch());
-        int member = owner.numberIn(genesis);
+        int member = owner.memberNumber();
         List<NodeId> own = terms.seated().stream()
                 .filter(seat -> terms.seat(seat).member() == member)
                 .toList();

@@ -59,6 +59,7 @@ public record CharterSummary(Epoch present, Amendment amendment) {
             changes.add("The capacity goes from %,d to %,d transfers a second."
                     .formatted(before.capacity().perSecond(), after.capacity().perSecond()));
         }
+        changes.addAll(aboutArrivalsAndDepartures(before, after));
         changes.addAll(aboutMembers(before, after));
         after.observers().stream()
                 .filter(observer -> !before.observers().contains(observer))
@@ -125,6 +126,26 @@ public record CharterSummary(Epoch present, Amendment amendment) {
         return seat.member() < terms.members().size()
                 ? terms.members().get(seat.member()).name()
                 : "no member";
+    }
+
+    private static List<String> aboutArrivalsAndDepartures(Terms before, Terms after) {
+        var changes = new ArrayList<String>();
+        for (int index = 0; index < after.members().size(); index++) {
+            Member member = after.members().get(index);
+            boolean governed = index < before.members().size()
+                    && before.members().get(index).governs();
+            if (member.governs() && !governed) {
+                changes.add("%s is admitted as member %d. It may open accounts, issue assets and sign charters."
+                        .formatted(member.name(), index));
+            } else if (governed && !member.governs()) {
+                changes.add(
+                        "%s is removed, and signs no more charters. Its accounts stay and can spend, and %s can freeze or thaw them."
+                                .formatted(
+                                        member.name(),
+                                        member.hasClientKey() ? "the key " + member.clientKey() : "nobody"));
+            }
+        }
+        return changes;
     }
 
     /** Members to whom the same happens share a sentence, so that one who is treated differently stands out. */

@@ -35,14 +35,21 @@ public record TermsChange(
         Map<String, Integer> dispersers,
         Map<String, Integer> maxAccounts,
         Map<String, Integer> maxHolds,
-        Map<String, PublicKey> governanceKeys) {
+        Map<String, PublicKey> governanceKeys,
+        MemberChange participants) {
 
     public static TermsChange of(SortedMap<NodeId, Seat> seats, OptionalInt capacity) {
-        return new TermsChange(seats, Map.of(), capacity, Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+        return of(seats, capacity, MemberChange.NONE);
+    }
+
+    public static TermsChange of(SortedMap<NodeId, Seat> seats, OptionalInt capacity, MemberChange participants) {
+        return new TermsChange(
+                seats, Map.of(), capacity, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), participants);
     }
 
     /** Throws a {@link MalformedException} if there can be no such terms. Whether they may follow the present ones is checked with the amendment. */
-    public Terms appliedTo(Terms present) {
+    public Terms appliedTo(Terms before) {
+        Terms present = participants.appliedTo(before);
         List<String> names = present.members().stream().map(Member::name).toList();
         Stream.of(reservations, dispersers, maxAccounts, maxHolds, governanceKeys)
                 .flatMap(byName -> byName.keySet().stream())

@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +65,37 @@ class AmendmentDraftTest {
     }
 
     @Test
+    void aNewMemberGetsTheMeanReservationAndTheSpareStays() {
+        var admission = new MemberChange(Map.of("Orchard", key("orchard").publicKey()), Map.of(), Set.of(), Map.of());
+        AmendmentDraft draft = draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), admission));
+
+        assertThat(draft.refusal(0)).isEmpty();
+        assertThat(draft.summary().changes())
+                .contains(
+                        "Orchard is admitted as member 4. It may open accounts, issue assets and sign charters.",
+                        "For Bank, Exchange, Mill, Silo, the reservation goes from 900 a second to 720 a second.",
+                        "For Orchard, the reservation goes from none to 720 a second.");
+    }
+
+    @Test
+    void aClientKeyThatStillGovernsIsReplacedInBothRoles() {
+        PublicKey next = key("next").publicKey();
+        var rotation = new MemberChange(Map.of(), Map.of("Mill", next), Set.of(), Map.of());
+
+        assertThat(rotation.appliedTo(genesis.terms()).members().get(2)).isEqualTo(new Member("Mill", next, next));
+    }
+
+    @Test
+    void aMemberCannotBeRemovedWhileItHasNodes() {
+        var removal = new MemberChange(Map.of(), Map.of(), Set.of("Mill"), Map.of());
+
+        assertThat(draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), removal))
+                        .refusal(0))
+                .map(AmendmentRefusal::reason)
+                .contains(AmendmentRefusal.Reason.BAD_MEMBERS);
+    }
+
+    @Test
     void everyChangeOfAMembersTermsIsTold() {
         PublicKey offline = key("offline").publicKey();
         var change = new TermsChange(
@@ -74,7 +106,8 @@ class AmendmentDraftTest {
                 Map.of("Silo", Capacity.OWN_LANE),
                 Map.of("Bank", 5),
                 Map.of("Bank", 6),
-                Map.of("Exchange", offline));
+                Map.of("Exchange", offline),
+                MemberChange.NONE);
 
         assertThat(draft(change).summary().changes())
                 .containsExactlyInAnyOrder(

@@ -61,7 +61,7 @@ public final class ClaimRules {
      * is the final answer for that key.
      */
     public Outcome run(VerifiedTransaction transaction, Claim claim, int position, Supplier<Outcome> operations) {
-        if (claim.member() >= epoch.members().size()
+        if (!epoch.hasClientKey(claim.member())
                 || !claim.memberKey().equals(epoch.members().get(claim.member()).clientKey())) {
             return Outcome.NOT_CLAIMANT;
         }

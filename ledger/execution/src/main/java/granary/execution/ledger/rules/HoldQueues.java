@@ -1,16 +1,16 @@
 package granary.execution.ledger.rules;
 
 import granary.protocol.genesis.Capacity;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation.PlaceHold;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.NavigableSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +23,12 @@ final class HoldQueues {
     private static final Comparator<Item> ORDER =
             Comparator.comparingLong(Item::millis).thenComparing(Item::hold);
 
-    private final Epoch epoch;
+    private final LongToIntFunction memberOfAccount;
     private final NavigableSet<Item> expiring = new TreeSet<>(ORDER);
-    private final List<NavigableSet<Item>> ended = new ArrayList<>();
+    private final SortedMap<Integer, NavigableSet<Item>> ended = new TreeMap<>();
 
-    HoldQueues(Epoch epoch) {
-        this.epoch = epoch;
-        epoch.members().forEach(_ -> ended.add(new TreeSet<>(ORDER)));
+    HoldQueues(LongToIntFunction memberOfAccount) {
+        this.memberOfAccount = memberOfAccount;
     }
 
     /** Records a hold that is new or has changed. An ended hold never changes again. */
@@ -37,7 +36,8 @@ final class HoldQueues {
         var expiry = new Item(hold.terms().expiresMillis(), hold.id());
         if (hold.state() != Hold.State.ACTIVE) {
             expiring.remove(expiry);
-            ended.get(epoch.memberOf(hold.terms().from())).add(new Item(hold.endedMillis(), hold.id()));
+            ended.computeIfAbsent(memberOfAccount.applyAsInt(hold.terms().from()), _ -> new TreeSet<>(ORDER))
+                    .add(new Item(hold.endedMillis(), hold.id()));
         } else if (expiry.millis != PlaceHold.NEVER) {
             expiring.add(expiry);
         }
@@ -51,11 +51,10 @@ final class HoldQueues {
 
     /** Takes out the ended holds that their members have no room for, the earliest first. */
     void dropSurplus(Capacity capacity, Consumer<HoldId> dropped) {
-        for (int member = 0; member < ended.size(); member++) {
-            NavigableSet<Item> own = ended.get(member);
+        ended.forEach((member, own) -> {
             while (own.size() > capacity.limitsOf(member).holds()) {
                 dropped.accept(own.removeFirst().hold);
             }
-        }
+        });
     }
 }

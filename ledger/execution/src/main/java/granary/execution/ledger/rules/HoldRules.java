@@ -130,7 +130,8 @@ public final class HoldRules {
     }
 
     private static void end(Hold hold, Hold.State state, TransactionContext context) {
-        MemberBook book = context.book(context.epoch().memberOf(hold.terms().from()));
+        MemberBook book = context.book(
+                Objects.requireNonNull(context.find(hold.terms().from())).member());
         context.put(book.withHolds(book.holds() - 1));
         context.put(RecordEdits.ended(hold, state, context.ledgerMillis()));
     }

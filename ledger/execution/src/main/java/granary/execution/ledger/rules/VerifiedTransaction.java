@@ -40,7 +40,8 @@ public record VerifiedTransaction(
     }
 
     public boolean isSignedByMember(int member, Epoch epoch) {
-        return signers.contains(epoch.members().get(member).clientKey());
+        return epoch.hasClientKey(member)
+                && signers.contains(epoch.members().get(member).clientKey());
     }
 
     @Override

@@ -6,7 +6,9 @@ import granary.execution.ledger.register.Register;
 import granary.execution.ledger.register.RegisterChange;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Terms;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,8 +72,8 @@ public final class WorkingState {
         this.epoch = epoch;
         this.register = register;
         accounts = new WorkingAccounts(register, 0);
-        holds = new HoldQueues(epoch);
-        filedEntries = new long[epoch.members().size()];
+        holds = new HoldQueues(this::memberOf);
+        filedEntries = new long[Math.max(Terms.MAX_MEMBERS, epoch.members().size())];
         register.forEachButAccounts(record -> {
             if (record instanceof Hold hold) {
                 holds.filed(hold);
@@ -97,6 +100,12 @@ public final class WorkingState {
     public void begin(BlockHeader block) {
         epoch = newest.at(block.epoch());
         entries.begin(block);
+        if (block.isOpening()) {
+            IntStream.range(
+                            epoch.at(epoch.number() - 1).members().size(),
+                            epoch.members().size())
+                    .forEach(admitted -> put(MemberBook.empty(admitted)));
+        }
     }
 
     public @Nullable WorkingAccount account(long number) {
@@ -159,7 +168,7 @@ public final class WorkingState {
     /** Writes the block's changes to the register, given what {@link #endEntries} returned. */
     public RegisterChange close(EntryTree tree) {
         holds.dropSurplus(epoch.capacity(), hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
-        for (int member = 0; member < filedEntries.length; member++) {
+        for (int member = 0; member < epoch.members().size(); member++) {
             if (entries.nextSequence(member) != filedEntries[member]) {
                 filedEntries[member] = entries.nextSequence(member);
                 put(book(member).withEntries(filedEntries[member]));
@@ -170,6 +179,13 @@ public final class WorkingState {
         others.clear();
         changed.clear();
         return change;
+    }
+
+    /** The account must exist. Most need not be read, which matters when a million holds are loaded. */
+    private int memberOf(long number) {
+        return number < AccountNumbering.FIRST_BLOCK
+                ? epoch.memberOf(number)
+                : Objects.requireNonNull(account(number)).member();
     }
 
     private RegisterChange file(EntryTree tree) {

@@ -21,7 +21,7 @@ final class KeptReservations {
     private static final long BATCH_UNITS = 1_024;
 
     private Capacity capacity;
-    private final long[] levels;
+    private long[] levels;
     private long spare = 1000 * BLOCK_UNITS;
     private long timeMillis;
 
@@ -62,6 +62,7 @@ final class KeptReservations {
     private void changeTo(Capacity next) {
         Arrays.setAll(levels, member -> levels[member] - depthOf(member));
         capacity = next;
+        levels = Arrays.copyOf(levels, next.reservations().size());
         Arrays.setAll(levels, member -> levels[member] + depthOf(member));
     }
 

@@ -52,7 +52,7 @@ public final class KeyedSigning implements AutoCloseable {
             int spareBytes,
             Executor threads) {
         this.claimant = claimant;
-        secret = PaymentSecret.of(claimant.genesis(), claimant.memberKey());
+        secret = claimant.secret();
         keys = PaymentKeys.open(cacheFolder, client, claimant);
         int claimsTogether =
                 1 << Math.min(MAX_PATH_HASHES, spareBytes / Hash.BYTES / (signing == SigningMode.EACH ? 1 : 2));

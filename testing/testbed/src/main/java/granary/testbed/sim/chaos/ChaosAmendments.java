@@ -11,6 +11,7 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,10 @@ final class ChaosAmendments {
     private final List<SimNode> leavers = new ArrayList<>();
     private @Nullable SimAmendment pending;
     private int due;
+    private final Optional<ChaosMembers> members;
 
-    ChaosAmendments(ChaosContext chaos, RandomGenerator random) {
+    ChaosAmendments(ChaosContext chaos, RandomGenerator random, boolean changesMembers) {
+        members = changesMembers ? Optional.of(new ChaosMembers(chaos, random)) : Optional.empty();
         this.chaos = chaos;
         this.random = random;
         world = chaos.world();
@@ -57,6 +60,7 @@ final class ChaosAmendments {
         world.after(LOOK_AGAIN_MILLIS, this::look);
         if (pending != null && pending.isEnacted()) {
             chaos.count("epoch");
+            members.ifPresent(ChaosMembers::onEnacted);
             leavers.addAll(pending.leavers());
             pending = null;
         }
@@ -68,7 +72,8 @@ final class ChaosAmendments {
             }
         }
         if (pending == null && due > 0) {
-            propose(draft());
+            SimAmendment draft = draft();
+            propose(members.map(changing -> changing.addTo(draft)).orElse(draft));
         }
     }
 
@@ -121,9 +126,9 @@ final class ChaosAmendments {
 
     private Capacity drawCapacity(Capacity old) {
         int perSecond = 5000 << random.nextInt(5);
-        int members = old.reservations().size();
+        int count = old.reservations().size();
         List<Integer> reservations =
-                random.ints(members, 500, perSecond / members).boxed().toList();
+                random.ints(count, 500, perSecond / count).boxed().toList();
         return new Capacity(perSecond, reservations, old.dispersers())
                 .withLimits(
                         random.nextBoolean()

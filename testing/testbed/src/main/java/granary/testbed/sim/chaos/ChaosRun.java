@@ -47,6 +47,9 @@ public final class ChaosRun {
     /** Above the seeds that tests fix for other faults, every odd one amends the charter during its storm. */
     static final long FIRST_SEED_WITH_AMENDMENTS = 201;
 
+    /** Above the seeds that tests fix for changes of nodes, amendments change members and observers too. */
+    static final long FIRST_SEED_WITH_NEW_MEMBERS = 1001;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -116,7 +119,7 @@ public final class ChaosRun {
         hasRetriesInTheStorm =
                 business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_RETRIES_IN_THE_STORM && seed % 3 == 0;
         amending = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_AMENDMENTS && seed % 2 == 1
-                ? Optional.of(new ChaosAmendments(chaos, random.split()))
+                ? Optional.of(new ChaosAmendments(chaos, random.split(), seed >= FIRST_SEED_WITH_NEW_MEMBERS))
                 : Optional.empty();
     }
 

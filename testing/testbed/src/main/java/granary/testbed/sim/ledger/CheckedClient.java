@@ -7,6 +7,8 @@ import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
+import granary.protocol.crypto.Signer;
+import granary.protocol.membership.Directory;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
@@ -44,13 +46,14 @@ public final class CheckedClient {
     /** In this life of the process. */
     private long seenReadHeight;
 
-    CheckedClient(SimWorld world, int member, Checkers checkers) {
+    CheckedClient(SimWorld world, int member, Signer key, Checkers checkers) {
         answers = checkers.answers();
         reads = checkers.reads();
         process = world.startClient(
                 member,
-                host -> new ClientMachine(
-                        world.keys().verifier(), member, world.keys().memberSigner(member), host));
+                key.publicKey(),
+                Directory.of(world.keys().verifier()),
+                host -> new ClientMachine(world.keys().verifier(), member, key, host));
     }
 
     public SimProcess process() {

@@ -7,13 +7,21 @@ import granary.execution.ExecutionTuning;
 import granary.ordering.OrderingNode;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Vote;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.Fingerprint;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.LeafRange;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.storage.StorageNode;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
@@ -62,7 +70,7 @@ public final class Simulation {
         world.genesis().nodes().forEach(node -> world.create(node, honestProgram(keys, node.layer(), tuning)));
         checkers = new Checkers(world);
         clients = IntStream.range(0, TestGenesis.MEMBERS)
-                .mapToObj(member -> new CheckedClient(world, member, checkers))
+                .mapToObj(member -> startClient(member, keys.memberSigner(member)))
                 .toList();
     }
 
@@ -107,6 +115,41 @@ public final class Simulation {
 
     public List<CheckedClient> clients() {
         return clients;
+    }
+
+    /** Starts a further client of a member or an observer. It knows only genesis. */
+    public CheckedClient startClient(int number, Signer key) {
+        return new CheckedClient(world, number, key, checkers);
+    }
+
+    /** Signs operations under a new id. */
+    public Transaction signed(long origin, List<Signer> signers, Operation... operations) {
+        var body = new TransactionBody(
+                TransactionBody.networkTag(world.genesis()),
+                TransactionId.at(world.wallMillis(), world.random()),
+                origin,
+                signers.stream().map(Signer::publicKey).toList(),
+                List.of(operations),
+                Bytes.EMPTY);
+        return Transaction.signTogether(world.genesis(), List.of(body), signers).getFirst();
+    }
+
+    /** Signs a note under one of a member's payment keys, which vouches for all but the last few seconds. */
+    public Transaction note(int member, Signer key, int paymentKey) {
+        var claim = new Claim(
+                member,
+                KeyLog.REQUESTS,
+                key.publicKey(),
+                world.wallMillis() - world.genesis().timing().idWindowMillis() * 3 / 4,
+                List.of(new PaymentKey(1, paymentKey)),
+                new Fingerprint(0, 0),
+                Bytes.EMPTY);
+        return world.keys()
+                .claimed(
+                        TransactionBody.note(
+                                world.genesis(), TransactionId.at(world.wallMillis(), world.random()), claim),
+                        key,
+                        key);
     }
 
     public CheckedClient clientOf(long account) {

@@ -2,7 +2,7 @@
 
 import { h } from '../dom.js';
 import { amount, count, dateTime, number } from '../format.js';
-import { ledger } from '../gateway.js';
+import { ledger, presentGenesis } from '../gateway.js';
 import { scaleOf } from '../operations.js';
 import { accountLink, assetLink, card, heading, journeyPath, notice, provenHere, table } from '../parts.js';
 import { entryWithReference } from './statement.js';
@@ -10,7 +10,7 @@ import { entryWithReference } from './statement.js';
 const LATEST_ENTRIES = 20;
 
 export async function membersPage() {
-  const { genesis } = await ledger();
+  const genesis = await presentGenesis();
   const input = h('input', { id: 'number', inputmode: 'numeric', pattern: '[0-9]{1,16}', required: '' });
   const onsubmit = (event) => {
     event.preventDefault();
@@ -36,7 +36,7 @@ export async function membersPage() {
 export async function memberPage(which, signal) {
   const { genesis, client } = await ledger();
   const member = Number(which);
-  if (member >= genesis.members.length) throw new Error('Genesis names no such member.');
+  if (member >= (await presentGenesis()).members.length) throw new Error('There is no such member.');
   const book = await client.book(member, { signal });
   const cursor = Math.max(0, book.value.entries - LATEST_ENTRIES);
   const feed = book.value.entries > 0 ? await client.feed(member, cursor, { signal }) : undefined;

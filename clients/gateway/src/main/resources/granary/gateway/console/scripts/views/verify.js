@@ -62,12 +62,13 @@ function fingerprint({ network }) {
   );
 }
 
-function trust({ name, members }) {
+function trust(genesis) {
+  const { members } = genesis.epochAt(0);
   return [
     h(
       'p',
       'This is the hash of the genesis file of ',
-      h('strong', name),
+      h('strong', genesis.name),
       `, which all ${count(members.length, 'member')} have signed. Every check leads back to it.`,
     ),
     h(

@@ -1,0 +1,87 @@
+package granary.member.ceremony;
+
+import granary.client.keys.PaymentSecret;
+import granary.custody.KeyFiles;
+import granary.custody.KeyProtection;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.membership.Address;
+import granary.protocol.membership.Directory;
+import granary.runtime.ClientRuntime;
+import granary.runtime.DirectoryFile;
+import granary.runtime.DirectorySource;
+import granary.runtime.OperatorClient;
+import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** The two steps by which a member's folder gets a new client key. Either can be repeated. */
+public record KeyRotation(MemberFolder folder) {
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** Stores the payment secret, and only then makes the next key. Returns its public half. */
+    public PublicKey begin(KeyProtection protection) {
+        Path file = folder.dir().resolve(PaymentSecret.FILE);
+        Epoch known = folder.epoch();
+        boolean isPresent = known.clients().containsKey(folder.memberKey().publicKey());
+        // A first key still makes the secret after a charter has replaced it.
+        (isPresent ? folder.paymentSecret() : PaymentSecret.of(known, folder.memberKey())).write(file);
+        return (Files.exists(nextKeyFile()) ? KeyFiles.read(nextKeyFile()) : KeyFiles.create(nextKeyFile(), protection))
+                .publicKey();
+    }
+
+    public boolean leadsTo(PublicKey key) {
+        return Files.exists(nextKeyFile())
+                && KeyFiles.read(nextKeyFile()).publicKey().equals(key);
+    }
+
+    /** Waits until a charter has named the next key, and puts it in the old one's place. Returns that epoch, or nothing if the time ran out. */
+    public Optional<Epoch> finish(List<Address> contacts, Duration timeout) throws InterruptedException {
+        if (Files.notExists(nextKeyFile())) {
+            throw new SetupException("there is no " + nextKeyFile() + ", so no change of key is under way");
+        }
+        Signer next = KeyFiles.read(nextKeyFile());
+        Instant deadline = Instant.now().plus(timeout);
+        try (var runtime = new ClientRuntime(1)) {
+            var operator = OperatorClient.connect(
+                    runtime,
+                    DirectorySource.besideGenesis(folder.genesis(), folder.genesisFile())
+                            .withContacts(contacts),
+                    next);
+            do {
+                Directory newest = operator.directory();
+                Integer member = newest.epoch().clients().get(next.publicKey());
+                if (member != null) {
+                    replaceKey(newest, member);
+                    return Optional.of(newest.epoch());
+                }
+                Thread.sleep(POLL);
+            } while (Instant.now().isBefore(deadline));
+            return Optional.empty();
+        }
+    }
+
+    /** The old key may be the only other source of the secret, so it goes only once the stored secret has been checked. */
+    private void replaceKey(Directory newest, int member) {
+        var _ = PaymentSecret.read(folder.dir().resolve(PaymentSecret.FILE), newest.epoch(), member);
+        try {
+            Files.move(nextKeyFile(), folder.dir().resolve(MemberFolder.MEMBER_KEY), StandardCopyOption.ATOMIC_MOVE);
+            Folders.sync(folder.dir());
+        } catch (IOException e) {
+            throw new SetupException("cannot replace the key in " + folder.dir() + ": " + e, e);
+        }
+        DirectoryFile.write(DirectoryFile.beside(folder.genesisFile()), newest);
+    }
+
+    private Path nextKeyFile() {
+        return folder.dir().resolve("member.next.key");
+    }
+}
