@@ -62,7 +62,7 @@ export async function openDemo(dir = '.granary'): Promise<DemoNetwork> {
     gateway: `http://127.0.0.1:${port}`,
     accountKey: (account) =>
       textIn(plan, 'signing').toLowerCase() === 'shared'
-        ? key('member', BigInt(account) % BigInt(genesis.members.length))
+        ? key('member', BigInt(account) % BigInt(genesis.epoch.numbering.founders))
         : key('account', BigInt(account)),
     memberKey: (member) => key('client', BigInt(member)),
   };

@@ -108,10 +108,9 @@ export class ReferencedRecords {
   }
 
   #open({ account, asset, keys }: Extract<Operation, { type: 'open-account' }>): void {
-    
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
     wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
     this.scale(asset);
-    this.#opened.set(account, { member: this.genesis.epoch.openerOf(account), asset, status: 'open', keys });
+    this.#opened.set(account, { member: this.genesis.epoch.numbering.openerOf(account), asset, status: 'open', keys });
   }
 }

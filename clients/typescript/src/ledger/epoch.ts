@@ -15,6 +15,7 @@ import {
   VIEWS_PER_EPOCH,
   Vote,
 } from './handover.ts';
+import { AccountNumbering } from './numbering.ts';
 
 const STATEMENT_KINDS = {
   transactions: 1,
@@ -82,11 +83,8 @@ export class Epoch {
     });
   }
 
-  /** The member that alone may open this number. A later member has one block of 2^44, and the founders take turns at the rest. */
-  openerOf(account: bigint): number {
-    const founders = this.#first.members.length;
-    const block = Number((account - 2n ** 52n) >> 44n);
-    return block >= founders && block < this.members.length ? block : Number(account % BigInt(founders));
+  get numbering(): AccountNumbering {
+    return new AccountNumbering(this.#first.members.length, this.members.length);
   }
 
   /** Verifies the handover that ends this epoch, and returns the next. */

@@ -102,7 +102,5 @@ export function emptyBook(member: number): MemberBook {
 
 /** The lowest number above all its accounts so far that a member may open. */
 export function nextAccount(genesis: Genesis, book: MemberBook): bigint {
-  const members = BigInt(genesis.members.length);
-  const lowest = book.highestAccount + 1n;
-  return lowest + ((BigInt(book.member) + members - (lowest % members)) % members);
+  return genesis.epoch.numbering.nextAfter(book.member, book.highestAccount);
 }

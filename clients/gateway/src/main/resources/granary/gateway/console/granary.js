@@ -3550,9 +3550,7 @@ function emptyBook(member) {
   return { type: "book", member, entries: 0, accounts: 0, holds: 0, highestAccount: -1n };
 }
 function nextAccount(genesis, book) {
-  const members = BigInt(genesis.members.length);
-  const lowest = book.highestAccount + 1n;
-  return lowest + (BigInt(book.member) + members - lowest % members) % members;
+  return genesis.epoch.numbering.nextAfter(book.member, book.highestAccount);
 }
 
 // src/proof/register.ts
@@ -3736,11 +3734,10 @@ var ReferencedRecords = class {
     this.#defined.set(asset, { goods, issuer });
   }
   #open({ account, asset, keys }) {
-    const { members } = this.genesis;
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
     wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
     this.scale(asset);
-    this.#opened.set(account, { member: Number(account % BigInt(members.length)), asset, status: "open", keys });
+    this.#opened.set(account, { member: this.genesis.epoch.numbering.openerOf(account), asset, status: "open", keys });
   }
 };
 
@@ -5094,6 +5091,34 @@ async function within(options, run) {
   }
 }
 
+// src/ledger/numbering.ts
+var FIRST_BLOCK = 2n ** 52n;
+var BLOCK = 2n ** 44n;
+var AccountNumbering = class {
+  constructor(founders, members) {
+    this.founders = founders;
+    this.members = members;
+  }
+  founders;
+  members;
+  openerOf(account) {
+    return Number(this.#isInLaterBlock(account) ? (account - FIRST_BLOCK) / BLOCK : account % BigInt(this.founders));
+  }
+  /** The member's lowest number above this one. */
+  nextAfter(member, account) {
+    const [lowest, founders] = [account + 1n, BigInt(this.founders)];
+    if (member >= this.founders) return lowest > blockOf(member) ? lowest : blockOf(member);
+    const next = lowest + (BigInt(member) + founders - lowest % founders) % founders;
+    return this.#isInLaterBlock(next) ? this.nextAfter(member, blockOf(this.members) - 1n) : next;
+  }
+  #isInLaterBlock(account) {
+    return account >= blockOf(this.founders) && account < blockOf(this.members);
+  }
+};
+function blockOf(member) {
+  return FIRST_BLOCK + BigInt(member) * BLOCK;
+}
+
 // src/ledger/epoch.ts
 var STATEMENT_KINDS = {
   transactions: 1,
@@ -5147,6 +5172,9 @@ var Epoch = class _Epoch {
       epoch: this.number,
       statement
     });
+  }
+  get numbering() {
+    return new AccountNumbering(this.#first.members.length, this.members.length);
   }
   /** Verifies the handover that ends this epoch, and returns the next. */
   next(handover) {

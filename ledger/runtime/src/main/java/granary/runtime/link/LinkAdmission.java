@@ -57,6 +57,8 @@ final class LinkAdmission {
             if (hasLeft) {
                 keepBriefly(link);
             } else if (isVoid(link, last)) {
+                // Closing calls the listener, so it must wait. Nothing is delivered meanwhile.
+                link.rest(BRIEF_LINK_MILLIS);
                 owner.loop().execute(link::close);
             }
         }

@@ -129,9 +129,11 @@ final class LinkEnd {
         });
     }
 
-    /** A node's message may arrive over its next connection, but a client's belongs to one. */
+    /** A node's message may arrive over its next connection, but a client's belongs to one, and ends with its key. */
     private void deliver(Connection used, SimMessage message) {
-        if (far.announced != null && (owner instanceof SimNode || used.number == number)) {
+        if (far.announced != null
+                && (owner instanceof SimNode
+                        || (used.number == number && far.owner.roster().knows(owner.key())))) {
             world.links().arrive(message, used.receiver, far.announced);
         }
     }
