@@ -45,6 +45,7 @@ export interface DemoNetwork {
   readonly genesis: Genesis;
   readonly gateway: string;
   accountKey(account: bigint | number): Signer;
+  /** Its key in the newest epoch that `genesis` has learnt. */
   memberKey(member: number): Signer;
 }
 
@@ -64,7 +65,10 @@ export async function openDemo(dir = '.granary'): Promise<DemoNetwork> {
       textIn(plan, 'signing').toLowerCase() === 'shared'
         ? key('member', BigInt(account) % BigInt(genesis.epoch.numbering.founders))
         : key('account', BigInt(account)),
-    memberKey: (member) => key('client', BigInt(member)),
+    memberKey: (member) =>
+      genesis.handovers
+        .map((_, before) => key(`client from epoch ${before + 1}`, BigInt(member)))
+        .find(({ publicKey }) => publicKey === genesis.members[member]?.clientKey) ?? key('client', BigInt(member)),
   };
 }
 

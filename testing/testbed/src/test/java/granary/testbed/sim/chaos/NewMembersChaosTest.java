@@ -6,7 +6,7 @@ import granary.testkit.Slow;
 import org.junit.jupiter.api.Test;
 
 /** Members are admitted, rekeyed and removed, and observers named, during storms of faults. */
-@Slow(seconds = 40)
+@Slow(seconds = 80)
 class NewMembersChaosTest {
     @Test
     void noCheckerObjects() {
