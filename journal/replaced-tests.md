@@ -1273,3 +1273,10 @@ A second reader found this as strict. Before it stops wiped orderers for their r
 ## The second judge of records
 
 `scripts/examine` is deleted, since `nemesis` makes its checks. That is weaker in one way: a full-size campaign is now judged only by `granary check`, which shares code with the ledger.
+No second reader has checked this yet. Before it stops wiped orderers for their reports, `nemesis` now waits until they are in the present epoch, as the survey demands. It waited only for their ports. The limit is unchanged.
+## Members and observers
+
+No second reader has checked these yet.
+
+- `AmendmentsTest` demanded `unsupported` for observers and new client keys. It now demands that they pass, and that their misuses are refused.
+- The simulator's links delivered a retired client key's messages until they closed, and seed 1007 blamed an honest client for that. Simulated and real links now both stop at once.

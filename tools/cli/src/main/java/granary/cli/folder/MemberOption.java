@@ -1,6 +1,7 @@
 package granary.cli.folder;
 
 import granary.client.trade.SafeText;
+import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Member;
 import granary.runtime.SetupException;
 import java.util.OptionalInt;
@@ -32,6 +33,9 @@ public final class MemberOption {
     /** Returns the given member. In a member's own folder, that member is the default. */
     public int orSelf(LedgerAccess ledger) {
         return given(ledger).orElseGet(() -> switch (ledger) {
+            case MemberLedgerAccess own
+            when ClientId.isObserver(own.defaultMember()) ->
+                throw new SetupException("an observer is no member. Say which one with --member");
             case MemberLedgerAccess own -> own.defaultMember();
             case DemoLedgerAccess _ ->
                 throw new SetupException("this folder speaks for every member. Say which with --member");

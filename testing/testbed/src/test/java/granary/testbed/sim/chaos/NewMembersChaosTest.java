@@ -16,6 +16,7 @@ class NewMembersChaosTest {
 
         assertThat(summary.failures()).map(RunReport::describe).isEmpty();
         assertThat(summary.fired())
-                .containsKeys("member-key-named", "observer-named", "later-member:settled", "later-member:wrong-key");
+                .containsKeys(
+                        "member-key-named", "observer-named", "later-member:settled", "later-member:refused:wrong-key");
     }
 }
