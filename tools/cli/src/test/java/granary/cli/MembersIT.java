@@ -30,6 +30,7 @@ class MembersIT {
     private static final int LATER = 45;
     private static final long FIRST_ACCOUNT = (1L << 52) + ((long) LATER << 44);
     private static final String PAYMENT = "{'from': " + FIRST_ACCOUNT + ", 'to': 191, 'amount': '5'}";
+    private static final String PAID_BY_THE_OLD_RELEASE = "invoice-1";
 
     @TempDir
     Path dir;
@@ -76,7 +77,7 @@ class MembersIT {
                         .isEqualTo("Orchard");
                 gateway.operate("{'type': 'set-status', 'account': %d, 'status': 'open'}".formatted(own))
                         .ok();
-                paid = gateway.signed("/v1/transfers", "invoice-1", PAYMENT)
+                paid = gateway.signed("/v1/transfers", "seed-1", PAYMENT)
                         .join()
                         .ok();
             }
@@ -84,12 +85,13 @@ class MembersIT {
             granary.offline("amend --rekey-member 44 --rekey-member 0").done();
 
             try (var gateway = new GatewayCaller(url, token)) {
-                assertThat(gateway.signed("/v1/transfers", "invoice-1", PAYMENT)
+                assertThat(gateway.signed("/v1/transfers", "seed-1", PAYMENT)
                                 .join()
                                 .ok()
                                 .get("id"))
                         .isEqualTo(paid.required("id"));
-                gateway.signed("/v1/transfers", "invoice-2", PAYMENT).join().ok();
+                gateway.signed("/v1/transfers", "seed-2", PAYMENT).join().ok();
+                gateway.signed("/v1/transfers", PAID_BY_THE_OLD_RELEASE, PAYMENT).join().problem("key-reused");
             }
             assertThat(balance(auditor, FIRST_ACCOUNT)).isEqualTo(40);
             aNewKeyPaysOnlyWithTheRightSecret(granary, orchard);
@@ -148,12 +150,12 @@ class MembersIT {
 
         Path secret = member.dir().resolve(PaymentSecret.FILE);
         Path kept = Files.move(secret, dir.resolve("kept"));
-        member.run("pay ~/a.csv").wasBadInput(PaymentSecret.FILE);
+        member.run("pay ~/a.csv").wasStoppedInDoubt(PaymentSecret.FILE);
         member.offline("gateway run").wasBadInput(PaymentSecret.FILE);
         member.offline("charter rekey").wasBadInput(PaymentSecret.FILE);
         other.offline("charter rekey").done();
         Files.move(other.dir().resolve(PaymentSecret.FILE), secret);
-        member.run("pay ~/a.csv").wasBadInput("not the payment secret of member 45");
+        member.run("pay ~/a.csv").wasStoppedInDoubt("not the payment secret of member 45");
         Files.move(kept, secret, StandardCopyOption.REPLACE_EXISTING);
         member.run("pay ~/a.csv").done();
     }
