@@ -312,6 +312,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B824](B824-old-keys-that-name-an-id.md) | An old key that named the caller's own id could be cancelled after it had paid | fixed |
 | [B930](B930-ready-before-a-second-fence.md) | An orderer said `ready` just before a boundary fenced it again | fixed |
 | [B970](B970-block-0-under-a-later-charter.md) | Block 0 was rebuilt under a later charter | fixed |
+| [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
 
 ## What the fixes cost together
 

@@ -77,9 +77,7 @@ class MembersIT {
                         .isEqualTo("Orchard");
                 gateway.operate("{'type': 'set-status', 'account': %d, 'status': 'open'}".formatted(own))
                         .ok();
-                paid = gateway.signed("/v1/transfers", "seed-1", PAYMENT)
-                        .join()
-                        .ok();
+                paid = gateway.signed("/v1/transfers", "seed-1", PAYMENT).join().ok();
             }
 
             granary.offline("amend --rekey-member 44 --rekey-member 0").done();
@@ -91,7 +89,9 @@ class MembersIT {
                                 .get("id"))
                         .isEqualTo(paid.required("id"));
                 gateway.signed("/v1/transfers", "seed-2", PAYMENT).join().ok();
-                gateway.signed("/v1/transfers", PAID_BY_THE_OLD_RELEASE, PAYMENT).join().problem("key-reused");
+                gateway.signed("/v1/transfers", PAID_BY_THE_OLD_RELEASE, PAYMENT)
+                        .join()
+                        .problem("key-reused");
             }
             assertThat(balance(auditor, FIRST_ACCOUNT)).isEqualTo(40);
             aNewKeyPaysOnlyWithTheRightSecret(granary, orchard);

@@ -23,7 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** The two steps by which a member's folder gets a new client key. Either can be repeated. */
+/** The two steps by which a member's folder gets a new client key.  */
 public record KeyRotation(MemberFolder folder) {
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -34,8 +34,13 @@ public record KeyRotation(MemberFolder folder) {
         boolean isPresent = known.clients().containsKey(folder.memberKey().publicKey());
         // A first key still makes the secret after a charter has replaced it.
         (isPresent ? folder.paymentSecret() : PaymentSecret.of(known, folder.memberKey())).write(file);
-        return (Files.exists(nextKeyFile()) ? KeyFiles.read(nextKeyFile()) : KeyFiles.create(nextKeyFile(), protection))
-                .publicKey();
+        if (Files.exists(nextKeyFile())) {
+            throw new SetupException(
+                    "%s has the key %s already. If a charter names it, go on with --finish. Otherwise delete it, since it may have leaked with the present one"
+                            .formatted(
+                                    nextKeyFile(), KeyFiles.read(nextKeyFile()).publicKey()));
+        }
+        return KeyFiles.create(nextKeyFile(), protection).publicKey();
     }
 
     public boolean leadsTo(PublicKey key) {
