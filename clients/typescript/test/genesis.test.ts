@@ -17,6 +17,14 @@ test('genesis is taken only if every member has signed it', async () => {
   assert.throws(() => Genesis.parse(forged), /lacks a valid signature/);
 });
 
+test('short volumes name another network', () => {
+  const network = '3f6437b7e3a550bf468923597d55879618cc7ec1e2754ed9a7d2e4369409c438';
+  const changed = { ...JSON.parse(GENESIS_JSON), volume_blocks: 8 };
+
+  assert.equal(Genesis.inspect(JSON.stringify({ ...changed, network })).genesis.network, network);
+  assert.throws(() => Genesis.inspect(JSON.stringify(changed)), /has been changed/);
+});
+
 test('a genesis file that was changed is refused, unless only an address was', () => {
   const executor = GENESIS.execution.keys[0] as string;
   const changes = [

@@ -33,6 +33,7 @@ import { Seats } from './handover.ts';
 
 const VERSION = 2;
 const OWN_LANE = -1;
+const STANDARD_VOLUME_BLOCKS = 8192;
 const MAX_RECORDS = 1_000_000_000;
 const DAY_MILLIS = 86_400_000;
 const Timing = struct({
@@ -64,7 +65,10 @@ const Founding = struct({
   accountsHash: hash,
   capacity: Capacity,
 });
-type Founding = ValueOf<typeof Founding>;
+type Founding = ValueOf<typeof Founding> & { volumeBlocks: number };
+
+/** The length of a volume is hashed only if it is not the standard one. */
+const WithShortVolumes = struct({ founding: Founding, volumeBlocks: i32 });
 
 /**
  * The founding record, and the only thing that this package takes on trust. Never fetch it from a gateway. It also keeps
@@ -80,7 +84,11 @@ export class Genesis {
   #epochs: readonly Epoch[];
 
   private constructor(founding: Founding) {
-    this.network = hashOf('genesis', Founding, founding);
+    const { volumeBlocks } = founding;
+    this.network =
+      volumeBlocks === STANDARD_VOLUME_BLOCKS
+        ? hashOf('genesis', Founding, founding)
+        : hashOf('genesis', WithShortVolumes, { founding, volumeBlocks });
     this.name = founding.name;
     this.createdMillis = founding.createdMillis;
     this.timing = founding.timing;
@@ -172,7 +180,7 @@ export class Genesis {
 function readFounding(file: JsonObject): Founding {
   const layers = ['ordering', 'storage', 'execution'];
   const header = ['protocol_version', 'network', 'name', 'created_millis', 'timing', 'accounts', 'accounts_hash'];
-  allowOnly(file, ...header, 'capacity', 'members', ...layers, 'payment_keys', 'signatures');
+  allowOnly(file, ...header, 'capacity', 'members', ...layers, 'payment_keys', 'volume_blocks', 'signatures');
   const timing = objectIn(file, 'timing');
   allowOnly(timing, 'id_window_millis', 'id_skew_millis', 'batch_lifetime_millis', 'tick_millis', 'delay_millis');
   return {
@@ -196,6 +204,7 @@ function readFounding(file: JsonObject): Founding {
     accounts: numberIn(file, 'accounts'),
     accountsHash: hexIn(file, 'accounts_hash', 32),
     capacity: readCapacity(objectIn(file, 'capacity')),
+    volumeBlocks: file.volume_blocks === undefined ? STANDARD_VOLUME_BLOCKS : numberIn(file, 'volume_blocks'),
   };
 }
 
@@ -245,6 +254,7 @@ function checkFounding(founding: Founding): Founding {
   wellFormed(within(timing.batchLifetimeMillis, 1, 30_000), 'the batch lifetime must be between 1 ms and 30 s');
   wellFormed(within(timing.tickMillis, 20, 500), 'the tick must be between 20 and 500 ms');
   wellFormed(within(timing.delayMillis, 5, 1000), 'the delay bound must be between 5 ms and a second');
+  wellFormed(within(founding.volumeBlocks, 1, STANDARD_VOLUME_BLOCKS), 'a volume must have between 1 and 8,192 blocks');
   checkCapacity(capacity, members.length, founding.storage.length);
   checkLimits(capacity.limits, members.length);
   wellFormed(new Set(keys).size === keys.length, 'a key is used twice');

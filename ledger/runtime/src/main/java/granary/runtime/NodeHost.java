@@ -17,6 +17,7 @@ import granary.runtime.disk.BlockingStore;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
+import granary.runtime.disk.HistoryFolder;
 import granary.runtime.link.ConnectionHook;
 import granary.runtime.link.Transport;
 import granary.runtime.metrics.OperatorHttpServer;
@@ -213,7 +214,7 @@ public final class NodeHost implements AutoCloseable {
                         folder.setAside());
                 damaged = false;
             }
-            var opened = new GroupCommitDisk(openInThisFormat(), next, next::fail, metrics);
+            GroupCommitDisk opened = openDisk(next);
             disk = opened;
             if (!hasDiskHeader(opened::get) && identity.role() != Role.NEWCOMER) {
                 LOG.warn(
@@ -224,6 +225,16 @@ public final class NodeHost implements AutoCloseable {
             loop.execute(() -> dispatcher.begin(next, opened, host -> factory.apply(host, opened)));
         } catch (DiskFailedException | DiskDamagedException e) {
             onMachineFailed(e);
+        }
+    }
+
+    private GroupCommitDisk openDisk(Incarnation user) {
+        HistoryFolder files = folder.openFiles();
+        try {
+            return new GroupCommitDisk(openInThisFormat(), files, user, user::fail, metrics);
+        } catch (RuntimeException e) {
+            files.close();
+            throw e;
         }
     }
 

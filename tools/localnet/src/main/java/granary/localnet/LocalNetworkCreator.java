@@ -57,13 +57,14 @@ final class LocalNetworkCreator {
         var members = new DemoMembers(plan, keys);
         OpeningAccounts accounts = members.openingAccounts();
         var genesis = new Genesis(
-                "local",
-                created.toEpochMilli(),
-                timing,
-                plan.capacity(),
-                members.members(),
-                committees(ports),
-                accounts.pin());
+                        "local",
+                        created.toEpochMilli(),
+                        timing,
+                        plan.capacity(),
+                        members.members(),
+                        committees(ports),
+                        accounts.pin())
+                .with(plan.terms().volumes());
         AccountsFile.writeBeside(accounts, networkFolder.genesis());
         GenesisFile.write(members.sign(genesis), networkFolder.genesis());
         genesis.nodes().parallelStream().forEach(node -> createNode(genesis, node));

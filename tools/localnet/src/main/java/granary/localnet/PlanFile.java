@@ -1,5 +1,6 @@
 package granary.localnet;
 
+import granary.protocol.genesis.Volumes;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads and writes a local network's {@link NetworkPlan} as {@code plan.json}. */
 public final class PlanFile {
@@ -26,7 +28,12 @@ public final class PlanFile {
 
     static NetworkPlan read(Path file) {
         try {
-            return JSON.readValue(Files.readAllBytes(file), NetworkPlan.class);
+            ObjectNode plan = JSON.readValue(Files.readAllBytes(file), ObjectNode.class);
+            // The plans of release 0.2 lack this field.
+            if (plan.path("terms") instanceof ObjectNode terms && !terms.has("volume_blocks")) {
+                terms.put("volume_blocks", Volumes.STANDARD.blocks());
+            }
+            return JSON.treeToValue(plan, NetworkPlan.class);
         } catch (IOException e) {
             throw new SetupException("cannot read " + file + ": " + e, e);
         } catch (JacksonException e) {

@@ -5243,6 +5243,7 @@ function limitsIn({ members, parameters }) {
 // src/ledger/genesis.ts
 var VERSION = 2;
 var OWN_LANE = -1;
+var STANDARD_VOLUME_BLOCKS = 8192;
 var MAX_RECORDS = 1e9;
 var DAY_MILLIS = 864e5;
 var Timing = struct({
@@ -5267,6 +5268,7 @@ var Founding = struct({
   accountsHash: hash,
   capacity: Capacity
 });
+var WithShortVolumes = struct({ founding: Founding, volumeBlocks: i32 });
 var Genesis = class _Genesis {
   /** The hash that names the network. */
   network;
@@ -5276,7 +5278,8 @@ var Genesis = class _Genesis {
   #founding;
   #epochs;
   constructor(founding) {
-    this.network = hashOf("genesis", Founding, founding);
+    const { volumeBlocks } = founding;
+    this.network = volumeBlocks === STANDARD_VOLUME_BLOCKS ? hashOf("genesis", Founding, founding) : hashOf("genesis", WithShortVolumes, { founding, volumeBlocks });
     this.name = founding.name;
     this.createdMillis = founding.createdMillis;
     this.timing = founding.timing;
@@ -5354,7 +5357,7 @@ var Genesis = class _Genesis {
 function readFounding(file) {
   const layers = ["ordering", "storage", "execution"];
   const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];
-  allowOnly(file, ...header, "capacity", "members", ...layers, "payment_keys", "signatures");
+  allowOnly(file, ...header, "capacity", "members", ...layers, "payment_keys", "volume_blocks", "signatures");
   const timing = objectIn(file, "timing");
   allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis", "tick_millis", "delay_millis");
   return {
@@ -5377,7 +5380,8 @@ function readFounding(file) {
     execution: readSeats(file, "execution"),
     accounts: numberIn(file, "accounts"),
     accountsHash: hexIn(file, "accounts_hash", 32),
-    capacity: readCapacity(objectIn(file, "capacity"))
+    capacity: readCapacity(objectIn(file, "capacity")),
+    volumeBlocks: file.volume_blocks === void 0 ? STANDARD_VOLUME_BLOCKS : numberIn(file, "volume_blocks")
   };
 }
 function readCapacity(capacity) {
@@ -5423,6 +5427,7 @@ function checkFounding(founding) {
   wellFormed(within2(timing.batchLifetimeMillis, 1, 3e4), "the batch lifetime must be between 1 ms and 30 s");
   wellFormed(within2(timing.tickMillis, 20, 500), "the tick must be between 20 and 500 ms");
   wellFormed(within2(timing.delayMillis, 5, 1e3), "the delay bound must be between 5 ms and a second");
+  wellFormed(within2(founding.volumeBlocks, 1, STANDARD_VOLUME_BLOCKS), "a volume must have between 1 and 8,192 blocks");
   checkCapacity(capacity, members.length, founding.storage.length);
   checkLimits(capacity.limits, members.length);
   wellFormed(new Set(keys).size === keys.length, "a key is used twice");

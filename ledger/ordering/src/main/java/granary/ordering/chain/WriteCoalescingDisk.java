@@ -2,6 +2,7 @@ package granary.ordering.chain;
 
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import granary.protocol.state.Entry;
@@ -56,6 +57,11 @@ public final class WriteCoalescingDisk implements Disk {
         if (held.changes().size() >= MAX_HELD_CHANGES) {
             handOver(false);
         }
+    }
+
+    @Override
+    public ImmutableFiles files() {
+        return disk.files();
     }
 
     @Override

@@ -21,6 +21,7 @@ public final class Genesis extends Epoch implements Encodable {
     private final OpeningAccountsDigest accounts;
     private final Hash network;
     private final Terms terms;
+    private final Volumes volumes;
     private final boolean predatesPaymentKeys;
 
     /** Creates a genesis with the standard capacity. */
@@ -42,7 +43,7 @@ public final class Genesis extends Epoch implements Encodable {
             List<Member> members,
             List<Committee> committees,
             OpeningAccountsDigest accounts) {
-        this(name, createdMillis, timing, capacity, members, committees, accounts, false);
+        this(name, createdMillis, timing, capacity, members, committees, accounts, Volumes.STANDARD, false);
     }
 
     private Genesis(
@@ -53,6 +54,7 @@ public final class Genesis extends Epoch implements Encodable {
             List<Member> members,
             List<Committee> committees,
             OpeningAccountsDigest accounts,
+            Volumes volumes,
             boolean predatesPaymentKeys) {
         super(members, committees, capacity);
         MalformedException.require(createdMillis >= 0, "the creation time cannot be negative");
@@ -68,6 +70,7 @@ public final class Genesis extends Epoch implements Encodable {
         this.createdMillis = createdMillis;
         this.timing = timing;
         this.accounts = accounts;
+        this.volumes = volumes;
         network = HashDomain.GENESIS.hash(this);
     }
 
@@ -116,7 +119,26 @@ public final class Genesis extends Epoch implements Encodable {
                 members(),
                 List.of(ordering(), storage(), execution()),
                 accounts,
+                volumes,
                 true);
+    }
+
+    /** Returns a genesis that differs only in the length of its volumes, and so names another network. */
+    public Genesis with(Volumes other) {
+        return new Genesis(
+                name,
+                createdMillis,
+                timing,
+                capacity(),
+                members(),
+                List.of(ordering(), storage(), execution()),
+                accounts,
+                other,
+                predatesPaymentKeys);
+    }
+
+    public Volumes volumes() {
+        return volumes;
     }
 
     /** Whether payers may have used keys that the ledger did not see. The file says so, and the hash does not cover it. */
@@ -126,8 +148,8 @@ public final class Genesis extends Epoch implements Encodable {
 
     /** Returns this same network, with its nodes at other addresses. */
     public Genesis withAddressesOf(List<Committee> moved) {
-        var same =
-                new Genesis(name, createdMillis, timing, capacity(), members(), moved, accounts, predatesPaymentKeys);
+        var same = new Genesis(
+                name, createdMillis, timing, capacity(), members(), moved, accounts, volumes, predatesPaymentKeys);
         MalformedException.require(same.network.equals(network), "more than the nodes' addresses has changed");
         return same;
     }
@@ -163,6 +185,9 @@ public final class Genesis extends Epoch implements Encodable {
         out.u16(members().size()).each(members());
         out.put(ordering()).put(storage()).put(execution()).put(accounts);
         out.put(capacity());
+        if (!volumes.equals(Volumes.STANDARD)) {
+            out.i32(volumes.blocks());
+        }
     }
 
     private void checkOwnersAndKeys() {

@@ -37,6 +37,9 @@ public final class GenesisFile {
     /** The files of release 0.2 lack this field. */
     private static final String PAYMENT_KEYS = "payment_keys";
 
+    /** Only a network with short volumes has this field. */
+    private static final String VOLUME_BLOCKS = "volume_blocks";
+
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(SerializationFeature.INDENT_OUTPUT)
@@ -121,7 +124,11 @@ public final class GenesisFile {
             JsonNode paymentKeys = fields.remove(PAYMENT_KEYS);
             MalformedException.require(
                     paymentKeys == null || paymentKeys.equals(BooleanNode.TRUE), PAYMENT_KEYS + " can only be true");
-            Genesis read = toGenesis(JSON.treeToValue(fields, Document.class));
+            JsonNode volumeBlocks = fields.remove(VOLUME_BLOCKS);
+            MalformedException.require(
+                    volumeBlocks == null || volumeBlocks.isInt(), VOLUME_BLOCKS + " must be a whole number");
+            Volumes volumes = volumeBlocks == null ? Volumes.STANDARD : new Volumes(volumeBlocks.intValue());
+            Genesis read = toGenesis(JSON.treeToValue(fields, Document.class), volumes);
             Genesis genesis = paymentKeys == null ? read.fromBeforePaymentKeys() : read;
             return signatures == null
                     ? SignedGenesis.byNobody(genesis)
@@ -159,6 +166,9 @@ public final class GenesisFile {
         if (!genesis.predatesPaymentKeys()) {
             fields.put(PAYMENT_KEYS, true);
         }
+        if (!genesis.volumes().equals(Volumes.STANDARD)) {
+            fields.put(VOLUME_BLOCKS, genesis.volumes().blocks());
+        }
         signed.signatures()
                 .forEach((member, signature) ->
                         fields.withArray(SIGNATURES).addPOJO(new SignatureEntry(member, signature.toString())));
@@ -188,23 +198,24 @@ public final class GenesisFile {
         }
     }
 
-    private static Genesis toGenesis(Document document) {
+    private static Genesis toGenesis(Document document, Volumes volumes) {
         MalformedException.require(
                 document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
         var genesis = new Genesis(
-                document.name(),
-                document.createdMillis(),
-                document.timing(),
-                capacity(document.capacity()),
-                document.members().stream()
-                        .map(GenesisFile::present)
-                        .map(member -> new Member(member.name(), fromHex(member.clientKey(), PublicKey::read)))
-                        .toList(),
-                List.of(
-                        committee(Layer.ORDERING, document.ordering()),
-                        committee(Layer.STORAGE, document.storage()),
-                        committee(Layer.EXECUTION, document.execution())),
-                new OpeningAccountsDigest(document.accounts(), fromHex(document.accountsHash(), Hash::read)));
+                        document.name(),
+                        document.createdMillis(),
+                        document.timing(),
+                        capacity(document.capacity()),
+                        document.members().stream()
+                                .map(GenesisFile::present)
+                                .map(member -> new Member(member.name(), fromHex(member.clientKey(), PublicKey::read)))
+                                .toList(),
+                        List.of(
+                                committee(Layer.ORDERING, document.ordering()),
+                                committee(Layer.STORAGE, document.storage()),
+                                committee(Layer.EXECUTION, document.execution())),
+                        new OpeningAccountsDigest(document.accounts(), fromHex(document.accountsHash(), Hash::read)))
+                .with(volumes);
         MalformedException.require(
                 genesis.network().toString().equals(document.network()),
                 "its contents do not hash to the network that it names, so it has been changed");

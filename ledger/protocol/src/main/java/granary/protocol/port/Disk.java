@@ -46,6 +46,11 @@ public interface Disk {
     /** Calls back once these writes, and all before them, will survive a loss of power. */
     void sync(Writes writes, Runnable durable);
 
+    /** The files of closed history that lie beside this disk's keys, and are kept when those are damaged. */
+    default ImmutableFiles files() {
+        throw new IllegalStateException("this disk has no files beside it");
+    }
+
     /** The record that is kept outside this disk, and that a copy of it leaves out. A storage node's disk has none. */
     default VoteMark voteMark() {
         throw new IllegalStateException("this disk has no vote mark beside it");

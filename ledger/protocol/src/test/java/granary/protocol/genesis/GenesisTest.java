@@ -9,6 +9,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,22 @@ class GenesisTest {
                 .containsExactly(20, 40, 20);
         assertThat(List.of(full.execution().faults(), full.execution().quorum()))
                 .containsExactly(4, 5);
+    }
+
+    @Test
+    void onlyShortVolumesAreInTheFileAndTheHash() {
+        Genesis standard = Samples.GENESIS;
+        Genesis shortened = standard.with(new Volumes(8));
+        String json = GenesisFile.toJson(SignedGenesis.byNobody(shortened));
+
+        assertThat(GenesisFile.toJson(SignedGenesis.byNobody(standard))).doesNotContain("volume_blocks");
+        assertThat(shortened.encode()).startsWith(standard.encode()).endsWith(0, 0, 0, 8);
+        assertThat(shortened.network()).hasToString("3f6437b7e3a550bf468923597d55879618cc7ec1e2754ed9a7d2e4369409c438");
+        assertThat(GenesisFile.parse(json.getBytes(StandardCharsets.UTF_8))
+                        .volumes()
+                        .lastHeight(1))
+                .isEqualTo(16);
+        assertThatThrownBy(() -> new Volumes(0)).isInstanceOf(MalformedException.class);
     }
 
     @Test

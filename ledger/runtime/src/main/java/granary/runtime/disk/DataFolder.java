@@ -169,6 +169,7 @@ public final class DataFolder implements AutoCloseable {
     public BlockingStore open() {
         try {
             PinnedFolder folder = pinned();
+            HistoryFolder.deleteDrafts(folder.path());
             long freeBytes = folder.path().toFile().getUsableSpace();
             if (freeBytes < ROOM_TO_START_BYTES) {
                 throw new DiskFailedException("the disk is full: %d MiB are free under %s, and the node needs %d"
@@ -180,6 +181,15 @@ public final class DataFolder implements AutoCloseable {
                 Folders.sync(folder.path().resolve(".."));
             }
             return RocksStore.open(folder.child(DATABASE), layer);
+        } catch (IOException e) {
+            throw new DiskFailedException(e.toString(), e);
+        }
+    }
+
+    /** Opens the files of closed history, which are never set aside. */
+    public HistoryFolder openFiles() {
+        try {
+            return HistoryFolder.open(pinned().child("."));
         } catch (IOException e) {
             throw new DiskFailedException(e.toString(), e);
         }

@@ -1,8 +1,10 @@
 package granary.runtime.disk;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -22,6 +24,7 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     private static final long CHECK_FILES_MILLIS = 1_000;
 
     private final BlockingStore store;
+    private final HistoryFolder files;
     private final Executor callbacks;
     private final Consumer<Throwable> failed;
     private final Monitor monitor;
@@ -34,8 +37,10 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     private record Request(Writes writes, boolean sync, Runnable callback) {}
 
     /** After a failure nothing more is written, and no callback comes. */
-    public GroupCommitDisk(BlockingStore store, Executor callbacks, Consumer<Throwable> failed, Monitor monitor) {
+    public GroupCommitDisk(
+            BlockingStore store, HistoryFolder files, Executor callbacks, Consumer<Throwable> failed, Monitor monitor) {
         this.store = store;
+        this.files = files;
         this.callbacks = callbacks;
         this.failed = failed;
         this.monitor = monitor;
@@ -68,6 +73,11 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
         submit(new Request(writes, true, durable));
     }
 
+    @Override
+    public ImmutableFiles files() {
+        return files;
+    }
+
     public int waitingWrites() {
         return queue.size();
     }
@@ -89,6 +99,7 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
         closed = true;
         LockSupport.unpark(writer);
         Threads.awaitEnd(writer);
+        files.close();
         store.close();
     }
 

@@ -1,8 +1,10 @@
 package granary.runtime.disk;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,11 @@ record MarkedDisk(Disk data, VoteMark voteMark) implements Disk {
     @Override
     public @Nullable Entry last(byte[] from, byte[] until) {
         return data.last(from, until);
+    }
+
+    @Override
+    public ImmutableFiles files() {
+        return data.files();
     }
 
     @Override

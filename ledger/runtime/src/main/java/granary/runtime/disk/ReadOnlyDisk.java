@@ -1,7 +1,9 @@
 package granary.runtime.disk;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -17,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadOnlyDisk implements Disk, AutoCloseable {
     private final BlockingStore store;
+    private final HistoryFolder files;
     private final @Nullable FileChannel lock;
 
-    private ReadOnlyDisk(BlockingStore store, @Nullable FileChannel lock) {
+    private ReadOnlyDisk(BlockingStore store, HistoryFolder files, @Nullable FileChannel lock) {
         this.store = store;
+        this.files = files;
         this.lock = lock;
     }
 
@@ -50,7 +54,10 @@ public final class ReadOnlyDisk implements Disk, AutoCloseable {
             lock = real.endsWith(DataFolder.DATABASE)
                     ? DataFolder.share(real.resolve("..").normalize())
                     : null;
-            var disk = new ReadOnlyDisk(RocksStore.openToRead(real), lock);
+            var disk = new ReadOnlyDisk(
+                    RocksStore.openToRead(real),
+                    HistoryFolder.openToRead(real.resolve("..").normalize()),
+                    lock);
             lock = null;
             return disk;
         } catch (IOException e) {
@@ -76,6 +83,11 @@ public final class ReadOnlyDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public ImmutableFiles files() {
+        return files;
+    }
+
+    @Override
     public void write(Writes writes, Runnable written) {
         throw new IllegalStateException("this disk is only to be read");
     }
@@ -87,6 +99,7 @@ public final class ReadOnlyDisk implements Disk, AutoCloseable {
 
     @Override
     public void close() {
+        files.close();
         store.close();
         release(lock);
     }

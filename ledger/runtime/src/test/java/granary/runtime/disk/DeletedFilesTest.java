@@ -57,7 +57,8 @@ class DeletedFilesTest {
         var failure = new CompletableFuture<Throwable>();
         delete(glob);
 
-        try (var _ = new GroupCommitDisk(store, Runnable::run, failure::complete, new MetricsRegistry())) {
+        try (var _ = new GroupCommitDisk(
+                store, folder.openFiles(), Runnable::run, failure::complete, new MetricsRegistry())) {
             assertThat(failure).succeedsWithin(Duration.ofSeconds(20)).isInstanceOf(DiskFailedException.class);
         }
     }

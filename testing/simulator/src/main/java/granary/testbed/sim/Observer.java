@@ -2,6 +2,7 @@ package granary.testbed.sim;
 
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import java.util.Collection;
@@ -16,6 +17,9 @@ public interface Observer {
 
     /** These writes will now survive a loss of power. */
     default void madeDurable(SimNode node, Writes writes) {}
+
+    /** The node has durably published or deleted this file. */
+    default void fileChanged(SimNode node, ImmutableFiles.Name name) {}
 
     /** The disk was emptied, or replaced with an older copy. */
     default void diskReplaced(SimNode node) {}

@@ -3,8 +3,10 @@ package granary.testbed.sim;
 import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
+import granary.protocol.state.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,25 +34,36 @@ public final class SimDisk {
     private final Set<byte[]> rotten = new TreeSet<>(Arrays::compareUnsigned);
     private final Deque<Writes> waiting = new ArrayDeque<>();
     private final Deque<Writes> unsynced = new ArrayDeque<>();
+    private final SimFiles files;
     private long issued;
     private long busyUntilMicros;
     private boolean full;
     private boolean shownRot;
 
     /** What was durable at one moment. */
-    public record Copy(List<Disk.Entry> entries) {
-        public static final Copy EMPTY = new Copy(List.of());
+    public record Copy(List<Disk.Entry> entries, Map<ImmutableFiles.Name, SimFiles.Contents> files) {
+        public static final Copy EMPTY = new Copy(List.of(), Map.of());
+
+        /** What is left once a damaged database has been set aside. */
+        public Copy onlyFiles() {
+            return new Copy(List.of(), files);
+        }
     }
 
     SimDisk(SimNode node, Writes diskHeader) {
         this.node = node;
         this.world = node.world;
+        files = new SimFiles(node);
         apply(diskHeader, visible);
         apply(diskHeader, durable);
     }
 
     public Copy copy() {
-        return new Copy(durable.entrySet().stream().map(SimDisk::entry).toList());
+        return new Copy(durable.entrySet().stream().map(SimDisk::entry).toList(), new TreeMap<>(files.durable()));
+    }
+
+    public SimFiles files() {
+        return files;
     }
 
     /** What a loss of power would leave under this key, unless it has rotted. */
@@ -94,7 +107,7 @@ public final class SimDisk {
     }
 
     public boolean hasRot() {
-        return !rotten.isEmpty();
+        return !rotten.isEmpty() || files.hasRot();
     }
 
     /** The next write fails, which ends the machine. It starts again after {@link #makeRoom}. */
@@ -114,6 +127,10 @@ public final class SimDisk {
 
     public boolean hasUnsyncedWrites() {
         return !waiting.isEmpty() || !unsynced.isEmpty();
+    }
+
+    boolean isFull() {
+        return full;
     }
 
     boolean hasShownRot() {
@@ -237,6 +254,11 @@ public final class SimDisk {
         @Override
         public void sync(Writes writes, Runnable durable) {
             issue(writes, world.conditions().syncMicros(), SimDisk.this::makeDurable, durable);
+        }
+
+        @Override
+        public ImmutableFiles files() {
+            return files.openFor(incarnation);
         }
 
         @Override

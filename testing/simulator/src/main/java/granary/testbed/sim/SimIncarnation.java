@@ -153,6 +153,8 @@ final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
         world.countEvent(process);
         try {
             event.run();
+        } catch (SimFiles.ProcessDied _) {
+            world.note(process + " died while it wrote a file");
         } catch (DiskDamagedException damage) {
             process.onDiskDamage(damage);
         } catch (UnreadableDataException problem) {

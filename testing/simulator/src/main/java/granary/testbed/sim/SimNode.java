@@ -302,7 +302,7 @@ public final class SimNode extends SimProcess {
             throw new Violation(this + " took its sound disk for damaged", damage);
         }
         world.note(this + " finds its disk damaged");
-        replaceDisk(SimDisk.Copy.EMPTY);
+        replaceDisk(disk.copy().onlyFiles());
         waitingForDisk = true;
         world.after(RESTART_MILLIS, this::onDiskWorking);
     }

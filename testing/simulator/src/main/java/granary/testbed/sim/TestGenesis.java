@@ -15,6 +15,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Timing;
+import granary.protocol.genesis.Volumes;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.AssetId;
@@ -115,7 +116,7 @@ public final class TestGenesis {
         verifier = new Verifier(genesis, scheme, code.apply(genesis));
     }
 
-    private TestGenesis(TestGenesis other, Capacity capacity) {
+    private TestGenesis(TestGenesis other, Capacity capacity, Volumes volumes) {
         scheme = other.scheme;
         memberCount = other.memberCount;
         accounts = other.accounts;
@@ -123,13 +124,25 @@ public final class TestGenesis {
         List<Committee> committees =
                 Stream.of(Layer.values()).map(model::committee).toList();
         var genesis = new Genesis(
-                model.name(), CREATED_MILLIS, model.timing(), capacity, model.members(), committees, accounts.pin());
+                        model.name(),
+                        CREATED_MILLIS,
+                        model.timing(),
+                        capacity,
+                        model.members(),
+                        committees,
+                        accounts.pin())
+                .with(volumes);
         verifier = new Verifier(genesis, scheme, other.verifier.batches().code());
     }
 
     /** The same keys and accounts, in a network with another capacity. */
     public TestGenesis with(Capacity capacity) {
-        return new TestGenesis(this, capacity);
+        return new TestGenesis(this, capacity, genesis().volumes());
+    }
+
+    /** The same keys and accounts, in a network with shorter volumes. */
+    public TestGenesis withVolumeBlocks(int blocks) {
+        return new TestGenesis(this, genesis().capacity(), new Volumes(blocks));
     }
 
     public static int memberOf(long account) {

@@ -152,7 +152,14 @@ public final class MultiHostTrial {
                         .toList(),
                 plan.capacity().limits());
         return new Genesis(
-                "trial", System.currentTimeMillis(), plan.terms().timing(), capacity, founders, committees, accounts);
+                        "trial",
+                        System.currentTimeMillis(),
+                        plan.terms().timing(),
+                        capacity,
+                        founders,
+                        committees,
+                        accounts)
+                .with(plan.terms().volumes());
     }
 
     private void createNode(Genesis genesis, NodeId node, NetworkFolder networkFolder, boolean sharedMachine)

@@ -66,16 +66,21 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
         Capacity equal = terms.sharedEqually(
                 members.size(), committee(Layer.STORAGE, sorted).size());
         var genesis = new Genesis(
-                network,
-                nowMillis,
-                terms.timing(),
-                lanes.appliedTo(equal, members.stream().map(Member::name).toList())
-                        .withLimits(sorted.stream()
-                                .map(own -> own.holdings().limits())
-                                .toList()),
-                members,
-                Stream.of(Layer.values()).map(layer -> committee(layer, sorted)).toList(),
-                accounts.pin());
+                        network,
+                        nowMillis,
+                        terms.timing(),
+                        lanes.appliedTo(
+                                        equal,
+                                        members.stream().map(Member::name).toList())
+                                .withLimits(sorted.stream()
+                                        .map(own -> own.holdings().limits())
+                                        .toList()),
+                        members,
+                        Stream.of(Layer.values())
+                                .map(layer -> committee(layer, sorted))
+                                .toList(),
+                        accounts.pin())
+                .with(terms.volumes());
         return new GenesisProposal(SignedGenesis.byNobody(genesis), accounts);
     }
 

@@ -11,6 +11,7 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Timing;
+import granary.protocol.genesis.Volumes;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Operation.DefineAsset;
@@ -70,6 +71,10 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
         Timing timing = genesis.timing();
         if (!timing.equals(Timing.STANDARD.withPace(timing.tickMillis(), timing.delayMillis()))) {
             warnings.add("its periods are not the standard ones, so 'granary ceremony assemble' did not make it");
+        }
+        if (!genesis.volumes().equals(Volumes.STANDARD)) {
+            warnings.add("its volumes have only %,d blocks, which is meant for tests and makes very many files"
+                    .formatted(genesis.volumes().blocks()));
         }
         if (genesis.createdMillis() > nowMillis + CLOCK_SLACK_MILLIS) {
             warnings.add("by this machine's clock it begins in the future, and nothing can be ordered before then");

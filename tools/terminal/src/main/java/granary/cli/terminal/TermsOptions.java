@@ -6,7 +6,7 @@ import granary.member.ceremony.NetworkTerms;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The command-line options for a new network's capacity, dispersers and timing. */
+/** The command-line options for a new network's capacity, dispersers, timing and volumes. */
 public final class TermsOptions {
     @Option(
             names = "--capacity",
@@ -29,11 +29,18 @@ public final class TermsOptions {
             description = "The longest that an honest message should take, handling included (default: 50).")
     private @Nullable Long delayMillis;
 
+    @Option(
+            names = "--volume-blocks",
+            paramLabel = "N",
+            description = "Blocks in each file of closed history; fewer are for tests (default: 8192).")
+    private @Nullable Integer volumeBlocks;
+
     public NetworkTerms givenOr(NetworkTerms otherwise) {
         return new NetworkTerms(
                 requireNonNullElse(capacity, otherwise.capacity()),
                 requireNonNullElse(dispersers, otherwise.dispersers()),
                 requireNonNullElse(tickMillis, otherwise.tickMillis()),
-                requireNonNullElse(delayMillis, otherwise.delayMillis()));
+                requireNonNullElse(delayMillis, otherwise.delayMillis()),
+                requireNonNullElse(volumeBlocks, otherwise.volumeBlocks()));
     }
 }

@@ -1,0 +1,178 @@
+package granary.protocol.volume;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the files of one kind that are missing or damaged. It lists them all when it starts, and then goes on listing them,
+ * and reading every byte against its checksum. It reads faster as the files grow in number, so that a pass never takes a month.
+ */
+public final class FileScrubber {
+    /** The pause between two slices. */
+    private static final long SLICE_MILLIS = 1000;
+
+    /** The least that is read in a slice. */
+    private static final int SLICE_BYTES = 1 << 20;
+
+    /** A pass takes at most so many slices, or 20 days, which leaves a third of a month for the reading and for outages. */
+    private static final long PASS_SLICES = 20 * 86_400;
+
+    /** The least that a file counts towards a slice. */
+    private static final int LEAST_FILE_BYTES = 16 << 10;
+
+    /** The pause between complete passes, in slices. Listing goes on meanwhile. */
+    private static final int REST_SLICES = 10;
+
+    /** The numbers that are listed at a time. */
+    private static final int PAGE = 1000;
+
+    private record Cursor(long number, long offset) implements Encodable {
+        static final Cursor START = new Cursor(0, 0);
+
+        static Cursor read(LayoutReader in) {
+            return new Cursor(in.i64(), in.i64());
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.i64(number).i64(offset);
+        }
+    }
+
+    private record Findings(Cursor next, List<Long> lost) {}
+
+    private final Host host;
+    private final Disk disk;
+    private final ImmutableFiles files;
+    private final byte[] cursorKey;
+    private final String kind;
+    private final LongSupplier count;
+    private final LongConsumer lost;
+    private final Set<Long> replacedDuringSlice = new TreeSet<>();
+    private Cursor cursor = Cursor.START;
+    private long nextToList;
+    private boolean listedAll;
+    private int restingSlices;
+
+    /**
+     * Creates a scrubber that does nothing until it is started.
+     *
+     * @param cursorKey where on the disk the scrubber keeps its place, so that a node that restarts often still reaches every file
+     * @param count says that the files from number 0 to below this must exist
+     * @param lost is told of each that is missing or damaged, again and again until it has been replaced
+     */
+    public FileScrubber(Host host, Disk disk, byte[] cursorKey, String kind, LongSupplier count, LongConsumer lost) {
+        this.host = host;
+        this.disk = disk;
+        this.cursorKey = cursorKey.clone();
+        this.kind = kind;
+        this.count = count;
+        this.lost = lost;
+        files = disk.files();
+    }
+
+    public void start() {
+        byte[] stored = disk.get(cursorKey);
+        cursor = stored == null ? Cursor.START : UnreadableDataException.decodeStored(stored, Cursor::read);
+        scrubSlice();
+    }
+
+    /** Whether every file that was missing at the start has been reported. */
+    public boolean hasListedAll() {
+        return listedAll;
+    }
+
+    /** Says that the file has just been published, so that what was found of its predecessor is not reported. */
+    public void onReplaced(long number) {
+        replacedDuringSlice.add(number);
+    }
+
+    private void scrubSlice() {
+        long expected = count.getAsLong();
+        replacedDuringSlice.clear();
+        if (expected == 0) {
+            listedAll = true;
+            host.clock().after(SLICE_MILLIS, this::scrubSlice);
+            return;
+        }
+        long listFrom = nextToList < expected ? nextToList : 0;
+        long listUntil = Math.min(expected, listFrom + PAGE);
+        boolean reads = listedAll && restingSlices == 0;
+        restingSlices = Math.max(0, restingSlices - 1);
+        Cursor from = cursor;
+        host.workers()
+                .runInBackground(
+                        () -> {
+                            var found = new TreeSet<>(absent(listFrom, listUntil));
+                            Cursor next = reads ? readSlice(from, expected, found) : from;
+                            return new Findings(next, List.copyOf(found));
+                        },
+                        findings -> {
+                            findings.lost().stream()
+                                    .filter(number -> !replacedDuringSlice.contains(number))
+                                    .forEach(lost::accept);
+                            nextToList = listFrom + PAGE;
+                            listedAll |= listUntil == expected;
+                            if (reads) {
+                                advanceTo(findings.next(), expected);
+                            }
+                            host.clock().after(listedAll ? SLICE_MILLIS : 0, this::scrubSlice);
+                        });
+    }
+
+    private void advanceTo(Cursor next, long expected) {
+        cursor = next;
+        if (next.number() >= expected) {
+            host.monitor().count("file_scrub_passes", 1);
+            cursor = Cursor.START;
+            restingSlices = REST_SLICES;
+        }
+        disk.write(new Writes().put(cursorKey, cursor.encode()), () -> {});
+    }
+
+    /** Runs as a task. */
+    private List<Long> absent(long from, long until) {
+        var present = new TreeSet<>(files.numbers(kind, from, until));
+        return LongStream.range(from, until)
+                .filter(number -> !present.contains(number))
+                .boxed()
+                .toList();
+    }
+
+    /** Runs as a task. A file gets at most its equal share of a pass, so a large one among many is read several times as fast. */
+    private Cursor readSlice(Cursor from, long expected, Set<Long> found) {
+        long number = from.number();
+        long offset = from.offset();
+        for (long spent = 0; spent < SLICE_BYTES && number < expected; ) {
+            try (ImmutableFiles.Reader file = files.open(new ImmutableFiles.Name(kind, number))) {
+                long length = file == null ? 0 : file.length();
+                long start = offset < length ? offset : 0;
+                int bytes = Math.clamp(length - start, 1, SLICE_BYTES);
+                boolean sound = file != null && file.read(start, bytes) != null;
+                spent += Math.max(bytes, LEAST_FILE_BYTES)
+                        / (1 + Math.max(length, LEAST_FILE_BYTES) * expected / PASS_SLICES / SLICE_BYTES);
+                offset = start + bytes;
+                if (!sound) {
+                    found.add(number);
+                }
+                if (!sound || offset == length) {
+                    number++;
+                    offset = 0;
+                }
+            }
+        }
+        return new Cursor(number, offset);
+    }
+}
