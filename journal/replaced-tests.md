@@ -1280,3 +1280,9 @@ No second reader has checked these yet.
 
 - `AmendmentsTest` demanded `unsupported` for observers and new client keys. It now demands that they pass, and that their misuses are refused.
 - The simulator's links delivered a retired client key's messages until they closed, and seed 1007 blamed an honest client for that. Simulated and real links now both stop at once.
+
+## Tests of the windows' sizes
+
+The spare's window grew from 16,384 to 28,672, and a block's weight now follows the capacity. Three tests pinned the old sizes, and pin the new ones as exactly.
+`BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` expects 14,000 and 18,000 of the same 32,000. `ReservationTest.blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom`
+fills the window with two blocks. `BlockBudgetTest` checks a block's cap at four capacities.

@@ -338,12 +338,16 @@ public final class ClientMachine implements Machine {
         }
     }
 
-    /** An honest holder says so little that all of it can count as unwanted. It is acted on all the same. */
+    /** Apart from a disperser's reports, an honest holder says so little that all of it can count as unwanted. It is acted on all the same. */
     private void fromHolder(NodeId holder, Message message) {
+        if (message instanceof ClientMessage.Ordered report && outbox.onOrdered(holder, report)) {
+            return;
+        }
         host.network().unwanted(holder);
         switch (message) {
             case PiecesWanted wanted -> sender.onWanted(holder, wanted);
             case LaneShared report -> sender.onShared(holder, report);
+            case ClientMessage.Ordered _ -> {}
             case LaneSuspended _ -> sender.onSuspended(holder);
             default -> peerHealth.ban(holder, Fault.UNEXPECTED_MESSAGE);
         }

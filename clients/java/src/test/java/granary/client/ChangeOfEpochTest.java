@@ -58,7 +58,7 @@ class ChangeOfEpochTest {
         assertThat(nodes.steadyMillis())
                 .as("no deadline of 700 ms is waited out")
                 .isBetween(100L, 120L);
-        var submit = new ClientMessage.Submit(List.of(transaction.bytes()));
+        var submit = new ClientMessage.Submit(1, List.of(transaction.bytes()));
         assertThat(nodes.toStorage).containsExactly(submit, submit);
     }
 

@@ -209,7 +209,8 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(12, new ChunkQuery.Uses(KeySamples.LOG, 5)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),
-                new ClientMessage.Submit(List.of(ALONE.bytes(), Bytes.EMPTY)),
+                new ClientMessage.Submit(7, List.of(ALONE.bytes(), Bytes.EMPTY)),
+                new ClientMessage.Ordered(12, List.of(7L, 9L)),
                 new ClientMessage.Watch(List.of(ALONE.key())),
                 new ClientMessage.Outcomes(
                         SEAL, List.of(new ClientMessage.BlockResults(RECEIPT.block(), List.of(RECEIPT.proven())))),

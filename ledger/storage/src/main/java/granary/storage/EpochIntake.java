@@ -103,6 +103,7 @@ final class EpochIntake {
 
     void onFollowed(ChainSegment segment) {
         quotas.onFollowed(segment);
+        disperser.onFollowed(segment);
         loneAcknowledgements.forgetSettled();
     }
 

@@ -121,7 +121,7 @@ public final class OwedResults {
     private void settleOldest(int keys, long nowMillis) {
         Watch oldest = watches.getFirst();
         boolean prompt = nowMillis - oldest.askedMillis < deadlineMillis;
-        window = Math.clamp((long) window + (prompt ? keys : -keys), LEAST_KEYS, Block.MAX_WEIGHT);
+        window = Math.clamp((long) window + (prompt ? keys : -keys), LEAST_KEYS, Block.STANDARD_WEIGHT);
         lateMillis = prompt ? lateMillis : nowMillis;
         owed -= keys;
         oldest.keys -= keys;

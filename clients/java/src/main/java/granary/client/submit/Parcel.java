@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * <ul>
  *   <li><b>Queued:</b> it is filled, and waits for room in the send window. Nobody is sent it or asked about it yet.
  *       It is then launched, by the shortcut if that is in use, and otherwise in the member's own lane.
- *   <li><b>By the shortcut:</b> the member's disperser has it. It goes into the own lane when its receipts are overdue
- *       or the link to the disperser breaks.
+ *   <li><b>By the shortcut:</b> the member's disperser has it. It goes into the own lane when the link to the disperser
+ *       breaks, or its receipts are overdue, unless it only waits for executors that are overloaded.
  *   <li><b>In the own lane:</b> the client has dispersed a copy itself. If that copy expires or is too early, another is
  *       made as soon as it could run. If it cannot be signed, that waits for the parcel's next deadline. The {@link ShortcutChoice} says when the disperser is
  *       handed the parcel as well.
@@ -27,7 +27,7 @@ public final class Parcel {
     /** A parcel takes no further transaction once it is larger than this, which is small beside a send window. */
     private static final int FULL_BYTES = (72 << 10) - Transaction.MAX_BYTES;
 
-    /** The parcel's position in the outbox's queue. */
+    /** The parcel's position in the outbox's queue, from 1. */
     final long number;
 
     /** Whether the shortcut was in use when the parcel was launched. */
@@ -35,6 +35,11 @@ public final class Parcel {
 
     /** When the member's disperser was last handed the parcel. */
     long handedMillis = LedgerClock.NEVER;
+
+    /** The height by which the disperser says that it had all of the parcel ordered, or 0 until it does. */
+    long reportedHeight;
+
+    long reportedMillis;
 
     /** When the parcel was last chosen for a trial of the disperser. */
     long triedMillis = LedgerClock.NEVER;
@@ -55,8 +60,8 @@ public final class Parcel {
     /** No open transaction's window closes before this ledger time. */
     long firstClosesMillis = Long.MAX_VALUE;
 
-    /** The estimate of the ledger's time when the parcel was last overdue. */
-    long lateLedgerMillis;
+    /** The estimate of the ledger's time when a copy of the parcel was last due. */
+    long lateLedgerMillis = Long.MAX_VALUE;
 
     /** The time of the latest block that is known to have run some of the parcel. */
     long lastBlockMillis = LedgerClock.NEVER;

@@ -47,6 +47,9 @@ public final class ReceiptWatcher {
         /** When it was first known that a transaction of this parcel, or of a later one, had run. */
         private long firstSavedMillis = Long.MAX_VALUE;
 
+        /** When a quorum was first asked about the parcel's sample. */
+        private long sampledMillis = Long.MAX_VALUE;
+
         private boolean sampleDue;
         private boolean widened;
         private boolean closing;
@@ -96,6 +99,13 @@ public final class ReceiptWatcher {
         }
     }
 
+    /** Whether an honest executor had an open watch by that time, and so was sending each seal as soon as it could. */
+    boolean quorumWatchedAt(List<Parcel> launched, long atMillis) {
+        return launched.stream()
+                .anyMatch(parcel -> parcel.number > newestSavedParcel
+                        && parcel.watching.sampledMillis <= atMillis - 2 * delayMillis);
+    }
+
     void review(List<Parcel> launched, boolean congested) {
         long nowMillis = host.clock().steadyMillis();
         long patienceMillis = congested ? deadlineMillis : delayMillis;
@@ -109,6 +119,7 @@ public final class ReceiptWatcher {
             widenIfHidden(parcel, patienceMillis);
             if (progress.sampleDue && !progress.widened && samples.waitMillis(nowMillis) == 0) {
                 progress.sampleDue = false;
+                progress.sampledMillis = Math.min(progress.sampledMillis, nowMillis);
                 samples.spend(sampleCost, nowMillis);
                 keys.add(parcel.firstOpenKey());
             }

@@ -120,6 +120,9 @@ public final class RetryingSender implements Disperser.Owner {
 
     private boolean congested;
 
+    /** How many more parcels the disperser has been handed than it has reported. */
+    private long unreported;
+
     public RetryingSender(
             Verifier verifier,
             int member,
@@ -183,6 +186,13 @@ public final class RetryingSender implements Disperser.Owner {
 
     void handToDisperser(Parcel parcel) {
         shared.ifPresent(disperser -> submit(parcel, disperser));
+    }
+
+    /** Whether the node is the member's disperser, and owed reports of so many parcels. */
+    boolean takeReport(NodeId node, int parcels) {
+        boolean owed = shared.equals(Optional.of(node)) && parcels > 0 && parcels <= unreported;
+        unreported -= owed ? parcels : 0;
+        return owed;
     }
 
     public void onShared(NodeId holder, LaneShared report) {
@@ -260,7 +270,8 @@ public final class RetryingSender implements Disperser.Owner {
 
     private void submit(Parcel parcel, NodeId disperser) {
         parcel.handedMillis = host.clock().steadyMillis();
-        host.network().send(disperser, new ClientMessage.Submit(bytesOf(parcel.open())));
+        unreported++;
+        host.network().send(disperser, new ClientMessage.Submit(parcel.number, bytesOf(parcel.open())));
     }
 
     private static List<Bytes> bytesOf(List<PendingTransaction> contents) {

@@ -18,11 +18,9 @@ import granary.protocol.transaction.Transaction;
  * then {@linkplain #narrow narrowed}, so that each member with a backlog keeps the same small weight queued.
  */
 public final class SendWindow {
-    /** The window is at most one block's weight, since more could not be ordered any sooner. */
-    static final int MAX_WEIGHT = Block.MAX_WEIGHT;
 
     /** How long a window that was narrowed takes to regain the depth of its reservation. */
-    private static final long WIDENING_MILLIS = 8000;
+    static final long WIDENING_MILLIS = 8000;
 
     /**
      * A narrow window goes by the average of about this many receipt deadlines. Under overload results come a few batches at a
@@ -31,6 +29,10 @@ public final class SendWindow {
     private static final int PERIODS_AVERAGED = 3;
 
     private final Clock clock;
+
+    /** The window is at most one block's weight, since more could not be ordered any sooner. */
+    private final long widest;
+
     private final long reserved;
     private final long reservedInPeriod;
     private final long narrowest;
@@ -44,6 +46,7 @@ public final class SendWindow {
 
     public SendWindow(Epoch epoch, int member, Clock clock) {
         this.clock = clock;
+        widest = Block.maxWeight(epoch.capacity());
         reserved = BlockBudget.depthOf(epoch.capacity().reservationOf(member));
         periodMillis = epoch.timing().receiptDeadlineMillis();
         reservedInPeriod = epoch.capacity().reservationOf(member) * periodMillis / 1000;
@@ -72,7 +75,7 @@ public final class SendWindow {
         long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
         long narrow = narrowest + answeredOnAverage;
         long wide = reserved + Math.max(answeredBefore, answeredInPeriod);
-        return weight >= Math.min(MAX_WEIGHT, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
+        return weight >= Math.min(widest, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
     }
 
     void add(int added) {

@@ -2,14 +2,19 @@ package granary.client.submit;
 
 import granary.client.peer.LedgerClock;
 import granary.protocol.genesis.Timing;
+import granary.protocol.state.BlockRecord;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when parcels go to the member's disperser, by the client's own clock and receipts alone. The bound on the wait
- * needs a copy in the own lane of every parcel that is late, whoever is at fault. So while parcels are late, new ones go
- * straight to the own lane, and are dispersed once and not twice. The client returns as soon as receipts are prompt again,
- * unless the disperser is to <b>blame</b>: the own lane did what the shortcut had not, while the ledger kept up.
+ * Decides when parcels go to the member's disperser. The disperser <b>reports</b> each parcel once it is ordered, and the receipts
+ * show later whether that was true. A reported parcel that is late is the ledger's fault, and the client stays. The bound on the
+ * wait still needs a copy of it in the own lane, unless the executors are known to be overloaded, when there is no bound.
+ *
+ * <p>Once a parcel is late without a report, new ones go straight to the own lane, and are dispersed once and not twice. The
+ * client returns when the disperser has caught up, or receipts are prompt again, unless the disperser is to <b>blame</b>: a
+ * report was false, or the own lane did what the shortcut had not, while the ledger kept up.
  *
  * <p>The own lane can fail too, and then something is always late. So while parcels are late there, the disperser is given a
  * <b>trial</b> at intervals: it gets the new parcels until one of those is late. If the own lane is only slow,
@@ -37,15 +42,32 @@ final class ShortcutChoice {
      */
     private static final long TRIAL_INTERVAL_MILLIS = 10_000;
 
+    /** How long the reports of a disperser count for nothing once one has proved false. */
+    private static final long DISBELIEF_MILLIS = 600_000;
+
     private final LedgerClock ledger;
     private final Timing timing;
+    private long anyLateMillis = LedgerClock.NEVER;
+
+    /** When a parcel was last late without a report, in either lane. */
     private long lateMillis = LedgerClock.NEVER;
+
+    /** When a parcel by the shortcut last missed its first deadline without a report. */
+    private long shortcutLateMillis = LedgerClock.NEVER;
+
+    /** When the client went back to a disperser that had caught up, if it has not left again. */
+    private long returnedMillis = Long.MAX_VALUE;
+
+    private long falseReportMillis = LedgerClock.NEVER;
+    private long overloadedMillis = LedgerClock.NEVER;
+    private long newestReported = -1;
     private long quietMillis;
     private long blamedMillis = LedgerClock.NEVER;
     private long congestedMillis = LedgerClock.NEVER;
     private long ownLaneLateMillis = LedgerClock.NEVER;
     private long ownLaneSavedMillis = LedgerClock.NEVER;
     private long nextTrialMillis;
+    private long stalledHeight = Long.MIN_VALUE;
     private boolean onTrial;
     private boolean probeDue;
     private long probe = -1;
@@ -63,11 +85,14 @@ final class ShortcutChoice {
     }
 
     boolean isCalm(long nowMillis) {
-        return nowMillis - lateMillis >= SHORTCUT_RETRY_MILLIS;
+        return nowMillis - anyLateMillis >= SHORTCUT_RETRY_MILLIS;
     }
 
     /** Decides whether a parcel that is being launched takes the shortcut. */
     void route(Parcel parcel, long nowMillis) {
+        if (newestReported >= newestByShortcut && nowMillis - shortcutLateMillis >= quietMillis) {
+            returnedMillis = Math.min(returnedMillis, shortcutLateMillis + quietMillis);
+        }
         parcel.byShortcut = probeDue || onTrial || isTrusted(nowMillis);
         if (parcel.byShortcut) {
             probe = probeDue ? parcel.number : -1;
@@ -77,15 +102,53 @@ final class ShortcutChoice {
         }
     }
 
+    /** @param parcel null if it has all its answers already */
+    void onReported(long number, @Nullable Parcel parcel, long height, long nowMillis) {
+        if (nowMillis - falseReportMillis >= DISBELIEF_MILLIS) {
+            newestReported = Math.max(newestReported, Math.min(number, newestByShortcut));
+            if (parcel != null && parcel.byShortcut && parcel.reportedHeight == 0) {
+                parcel.reportedHeight = height;
+                parcel.reportedMillis = nowMillis;
+            }
+        }
+    }
+
+    /** Until an honest executor has a new seal, every parcel will be late and be copied. The own lane sends each only once. */
+    void onStall() {
+        stalledHeight = ledger.height();
+    }
+
+    /** At that time a seal came later than the bound allows for, although an honest executor was sending its seals. */
+    void onOverload(long atMillis) {
+        overloadedMillis = atMillis;
+    }
+
+    /**
+     * Whether an overdue parcel is most likely in the queue of overloaded executors, which a copy would only lengthen.
+     */
+    boolean awaitsExecution(Parcel parcel, long nowMillis) {
+        return isReported(parcel, nowMillis)
+                && nowMillis - overloadedMillis < SendWindow.WIDENING_MILLIS
+                && !hasWaitedInVain(parcel, nowMillis);
+    }
+
     /** Notes that a parcel's deadline has come, before it is marked as late. Returns whether a trial begins. */
     boolean onOverdue(Parcel parcel, long nowMillis) {
+        anyLateMillis = nowMillis;
+        if (isReported(parcel, nowMillis) && !hasWaitedInVain(parcel, nowMillis)) {
+            return false;
+        }
         // A shortcut that fails as soon as the client has returned to it is the same trouble, and restarts no interval.
         if (nowMillis - lateMillis >= 2 * SHORTCUT_RETRY_MILLIS) {
             nextTrialMillis = nowMillis + TRIAL_INTERVAL_MILLIS;
         }
-        chooseQuietTime(nowMillis - lateMillis - quietMillis);
+        boolean shortcutFailed = parcel.byShortcut && (!parcel.late || parcel.reportedHeight > 0);
+        chooseQuietTime(
+                nowMillis - Math.min(lateMillis + quietMillis, shortcutFailed ? returnedMillis : Long.MAX_VALUE));
         lateMillis = nowMillis;
-        if (parcel.byShortcut && !parcel.late) {
+        if (shortcutFailed) {
+            shortcutLateMillis = nowMillis;
+            returnedMillis = Long.MAX_VALUE;
             onTrial = false;
             return false;
         }
@@ -121,8 +184,12 @@ final class ShortcutChoice {
         return chosen;
     }
 
-    /** One of the parcel's transactions ran in a block of that time. It still counts as open. */
-    void saved(Parcel parcel, long blockMillis, long nowMillis) {
+    /** One of the parcel's transactions ran in that block. It still counts as open. */
+    void saved(Parcel parcel, BlockRecord block, long nowMillis) {
+        if (parcel.reportedHeight > 0 && contradictsReport(parcel, block)) {
+            falseReportMillis = nowMillis;
+        }
+        long blockMillis = block.timeMillis();
         parcel.lastBlockMillis = Math.max(parcel.lastBlockMillis, blockMillis);
         if (parcel.handedMillis != LedgerClock.NEVER) {
             newestSavedParcel = Math.max(newestSavedParcel, parcel.number);
@@ -147,7 +214,31 @@ final class ShortcutChoice {
     }
 
     private boolean isTrusted(long nowMillis) {
-        return nowMillis - lateMillis >= quietMillis && nowMillis - blamedMillis >= SHORTCUT_RETRY_MILLIS;
+        return ledger.height() > stalledHeight
+                && (nowMillis >= returnedMillis || nowMillis - lateMillis >= quietMillis)
+                && nowMillis - Math.max(blamedMillis, falseReportMillis) >= SHORTCUT_RETRY_MILLIS;
+    }
+
+    /** A report names the block that completed the parcel. A lower one is no lie if the parcel had been sent or copied before. */
+    private boolean contradictsReport(Parcel parcel, BlockRecord block) {
+        boolean ranAfterItsCopy = parcel.reportedMillis < parcel.launchedMillis + timing.receiptDeadlineMillis()
+                && block.timeMillis() >= Math.max(parcel.lateLedgerMillis, parcel.lastBlockMillis);
+        return block.height() > parcel.reportedHeight
+                || (block.height() < parcel.reportedHeight && parcel.openCount() == 1 && ranAfterItsCopy);
+    }
+
+    private boolean isReported(Parcel parcel, long nowMillis) {
+        return parcel.reportedHeight > 0 && nowMillis - falseReportMillis >= DISBELIEF_MILLIS;
+    }
+
+    /**
+     * Whether seals have passed the block that the report names, or should have by now. That counts only from the
+     * second deadline, since the parcel's executor may be behind the one that sent the highest seal.
+     */
+    private boolean hasWaitedInVain(Parcel parcel, long nowMillis) {
+        return parcel.late
+                && (ledger.height() >= parcel.reportedHeight
+                        || nowMillis - parcel.reportedMillis > ledger.lagMillis() + 2 * timing.receiptDeadlineMillis());
     }
 
     private boolean ownLaneSaves(long nowMillis) {

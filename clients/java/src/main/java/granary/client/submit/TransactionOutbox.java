@@ -7,6 +7,7 @@ import granary.client.peer.LedgerClock;
 import granary.client.submit.PendingTransaction.Caller;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * in the network.
  *
  * <p>It has one rule against faults. Parcels take the <b>shortcut</b>, one disperser and one executor, until one of
- * them misses the receipt deadline. That parcel, and every later one, then goes in the member's own lane, which depends
- * on no single node, until the {@link ShortcutChoice} turns to the disperser again.
+ * them misses the receipt deadline. That parcel then goes in the member's own lane, which depends on no single node. The
+ * {@link ShortcutChoice} says whether later ones do too.
  *
  * <p>The ledger is <b>congested</b> if blocks wait over a deadline to be run, or if more than a reservation's depth waits here.
  * Neither happens within the assumptions of the bound on the wait. The client then keeps less under way, and asks fewer executors.
@@ -63,7 +64,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private final Map<UseOfId, List<PendingTransaction>> byId = new HashMap<>();
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
     private @Nullable Parcel filling;
-    private long nextParcel;
+    private long nextParcel = 1;
     private long nextToLaunch;
     private long queuedWeight;
     private long callersDueMillis = Long.MAX_VALUE;
@@ -127,7 +128,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     @Override
     public void saved(PendingTransaction pending, Answer.Saved answer, NodeId executor) {
         receiptWatcher.saved(pending.parcel, executor);
-        shortcut.saved(pending.parcel, answer.receipt().block().record().timeMillis(), clock.steadyMillis());
+        shortcut.saved(pending.parcel, answer.receipt().block().record(), clock.steadyMillis());
         releaseAll(pending, true).forEach(caller -> caller.answer().accept(answer));
     }
 
@@ -145,6 +146,17 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                 submit(caller);
             }
         }
+    }
+
+    /** Takes the disperser's report. Returns whether that node is the member's disperser, and was handed such parcels. */
+    public boolean onOrdered(NodeId disperser, ClientMessage.Ordered report) {
+        if (!sender.takeReport(disperser, report.parcels().size())) {
+            return false;
+        }
+        report.parcels()
+                .forEach(number ->
+                        shortcut.onReported(number, parcels.get(number), report.height(), clock.steadyMillis()));
+        return true;
     }
 
     public List<Parcel> launched() {
@@ -250,6 +262,13 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         sender.setCongested(congested);
         long nowMillis = clock.steadyMillis();
         List<Parcel> launched = launched();
+        if (executionLags() && receiptWatcher.quorumWatchedAt(launched, ledger.heardMillis())) {
+            shortcut.onOverload(ledger.heardMillis());
+        }
+        if (nowMillis - ledger.heardMillis() > receiptDeadlineMillis
+                && receiptWatcher.quorumWatchedAt(launched, nowMillis)) {
+            shortcut.onStall();
+        }
         for (Parcel parcel : launched) {
             if (nowMillis >= parcel.overdueMillis) {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
@@ -260,9 +279,11 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                     sender.handToDisperser(parcel);
                 }
                 backOff(congested);
+                if (!shortcut.awaitsExecution(parcel, nowMillis)) {
+                    parcel.lateLedgerMillis = ledger.estimateMillis();
+                    sender.onOverdue(parcel);
+                }
                 parcel.late = true;
-                parcel.lateLedgerMillis = ledger.estimateMillis();
-                sender.onOverdue(parcel);
                 receiptWatcher.onOverdue(parcel);
             }
             sender.sendCopyIfDue(parcel);
@@ -275,11 +296,14 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
 
     /** Only execution's lag can hold a member below its reservation. Liars can make receipts late, and so cause a backlog. */
     private void backOff(boolean congested) {
-        boolean executionLags = !ledger.isSlow() && ledger.lagMillis() > 3 * receiptDeadlineMillis / 4;
-        if (executionLags || (congested && window.getsItsReservation())) {
+        if (executionLags() || (congested && window.getsItsReservation())) {
             window.narrow();
             shortcut.onCongestion(clock.steadyMillis());
         }
+    }
+
+    private boolean executionLags() {
+        return !ledger.isSlow() && ledger.lagMillis() > 3 * receiptDeadlineMillis / 4;
     }
 
     /** On a slow network everything is late, however little is under way. */

@@ -42,7 +42,7 @@ public final class Checkpointer {
          * and those that pile up behind it.
          */
         public long mostUnindexedResults() {
-            return 2 * ((long) MOST_OVERDUE * results + Block.MAX_WEIGHT);
+            return 2 * ((long) MOST_OVERDUE * results + Block.STANDARD_WEIGHT);
         }
     }
 

@@ -20,7 +20,7 @@ import java.util.List;
 
 /** Tells clients the outcomes of the transactions that they watch, with proofs. */
 final class WatchServer {
-    /** One member's share of the open watches. */
+    /** One member's share of the open watches. It grows with the capacity, as does the rate. */
     private static final int WATCHES_PER_MEMBER = 32_768;
 
     /** All members share this rate, which is over twice what the ledger can run. A key may need a proof at once. */
@@ -30,6 +30,7 @@ final class WatchServer {
     private final Host host;
     private final Archive archive;
     private final ReadView readView;
+    private final int watchesPerMember;
     private final MemoryQuota quota;
     private final SharedRate rate;
     private final LinkedHashMap<ClientId, ConnectionWatches> watchers = new LinkedHashMap<>();
@@ -43,9 +44,9 @@ final class WatchServer {
         this.host = host;
         this.archive = archive;
         this.readView = readView;
-
-        quota = new MemoryQuota(WATCHES_PER_MEMBER, 8L * WATCHES_PER_MEMBER, 16L * WATCHES_PER_MEMBER);
-        rate = new SharedRate(host.clock(), KEYS_PER_SECOND, WATCHES_PER_MEMBER);
+        watchesPerMember = identity.epoch().capacity().scaled(WATCHES_PER_MEMBER);
+        quota = new MemoryQuota(watchesPerMember, 8L * watchesPerMember, 16L * watchesPerMember);
+        rate = new SharedRate(host.clock(), identity.epoch().capacity().scaled(KEYS_PER_SECOND), watchesPerMember);
     }
 
     void watch(ClientId client, List<TransactionKey> keys) {
@@ -65,7 +66,7 @@ final class WatchServer {
     private void refuse(ClientId client, int keys) {
         host.monitor().count("requests_refused", 1);
         ConnectionWatches watcher = watchers.get(client);
-        if (watcher != null && watcher.size() + keys > WATCHES_PER_MEMBER) {
+        if (watcher != null && watcher.size() + keys > watchesPerMember) {
             host.monitor().blame(client, Fault.OVER_QUOTA);
         }
     }

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class ExecutionQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ExecutionQueue.class);
 
-    /** No further block is started while this much weight is being fetched or waiting to run. It is at most 24 MiB. */
-    private static final int MAX_STARTED_WEIGHT = 3 * Block.MAX_WEIGHT;
+    /** No further block is started while this much weight is being fetched or waiting to run. It is at most 24 MiB, and grows with the capacity. */
+    private static final int MAX_STARTED_WEIGHT = 3 * Block.STANDARD_WEIGHT;
 
     /**
      * No further block is started while this many batches are being fetched or are waiting to run. Each started batch
@@ -152,7 +152,7 @@ public final class ExecutionQueue {
 
     private void startMore() {
         while (!waiting.isEmpty()
-                && startedWeight < MAX_STARTED_WEIGHT
+                && startedWeight < verifier.epoch().capacity().scaled(MAX_STARTED_WEIGHT)
                 && startedBatches < MAX_STARTED_BATCHES
                 && started.size() < MAX_STARTED_BLOCKS) {
             start(new Started(waiting.remove()));

@@ -196,10 +196,10 @@ class CatchUpTest {
     @Test
     void fullestBlockIsFetchedWholeAmongResultsThatFillSeveralChunks() {
         List<Transaction> crowd = Stream.generate(() -> layer.transfer(3, 4, 1))
-                .limit(Block.MAX_WEIGHT)
+                .limit(Block.STANDARD_WEIGHT)
                 .toList();
         List<Transaction> more = Stream.generate(() -> layer.transfer(3, 4, 1))
-                .limit(20_000 - Block.MAX_WEIGHT)
+                .limit(20_000 - Block.STANDARD_WEIGHT)
                 .toList();
         assertThat(layer.order(crowd.toArray(Transaction[]::new))
                                 .results()
@@ -217,7 +217,7 @@ class CatchUpTest {
 
         assertThat(stateSyncClient.monitor().metric("snapshot.adopted")).isEqualTo(1);
         assertThat(client.receiptFrom(stateSyncClient, crowd.getLast()).position())
-                .isEqualTo(Block.MAX_WEIGHT - 1);
+                .isEqualTo(Block.STANDARD_WEIGHT - 1);
         assertThat(client.receiptFrom(stateSyncClient, more.getLast()).position())
                 .isEqualTo(more.size() - 1);
     }

@@ -267,7 +267,7 @@ class KeptRegisterTest {
                 .mapToObj(index -> placing(index % TestGenesis.ACCOUNTS, expiresMillis))
                 .toArray(Transaction[]::new);
         Stream.of(placings)
-                .gather(Gatherers.windowFixed(Block.MAX_WEIGHT / TransactionBody.MAX_OPERATIONS / 2))
+                .gather(Gatherers.windowFixed(Block.STANDARD_WEIGHT / TransactionBody.MAX_OPERATIONS / 2))
                 .forEach(some -> {
                     long height = layer.order(some.toArray(Transaction[]::new)).height();
                     client.run(() -> client.machine().raiseFloor(height));

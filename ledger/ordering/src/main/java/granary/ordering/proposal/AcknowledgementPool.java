@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 public final class AcknowledgementPool {
     /**
      * The batches of one lane that one storage node can have waiting in the pool. An honest holder keeps at most this
-     * many unordered batches of one lane.
+     * many unordered batches of one lane. It grows with the capacity.
      */
     private static final int MAX_PER_HOLDER_AND_LANE = 2 * StorageMessage.MAX_OFFERED;
 
@@ -242,7 +242,7 @@ public final class AcknowledgementPool {
      */
     private boolean takesPlace(Entry entry, int holder) {
         int[] ofLane = counts.get(entry.header().disperser());
-        if (ofLane == null || ofLane[holder] >= MAX_PER_HOLDER_AND_LANE) {
+        if (ofLane == null || ofLane[holder] >= epoch.capacity().scaled(MAX_PER_HOLDER_AND_LANE)) {
             return false;
         }
         if (entry.parts.isEmpty()) {

@@ -55,7 +55,7 @@ final class OrderedWeights {
             History history = historyOf(batch.disperser());
             history.batches.addLast(new Ordered(block.height(), batch.weight()));
             history.weight += batch.weight();
-            while (history.weight - history.batches.getFirst().weight() >= UnexecutedWeight.SHARED_WINDOW) {
+            while (history.weight - history.batches.getFirst().weight() >= UnexecutedWeight.sharedWindow(capacity)) {
                 history.weight -= history.batches.removeFirst().weight();
             }
         }

@@ -12,35 +12,41 @@ import java.util.Map;
 /**
  * The weight that is ordered and has not run, lane by lane, and the windows that limit it. The spare is given up first.
  * Reserved batches then share a wider window. When that is full too, each member still has a window of its own, which
- * no other lane can fill.
+ * no other lane can fill. The sizes here are for the standard capacity, and {@linkplain Capacity#scaled grow with it}.
  */
 final class UnexecutedWeight {
     /** Batches that draw on the spare may be ordered until the queue has this weight. */
-    private static final int SPARE_WINDOW = Block.MAX_WEIGHT;
+    private static final int SPARE_WINDOW = 7 * Block.STANDARD_WEIGHT / 4;
 
     /**
      * Any reserved batch may be ordered until the queue has this weight. No other window is wider. Beyond this weight
      * each member is held to its own window, which is as deep as its reservation.
      */
-    static final int SHARED_WINDOW = 2 * SPARE_WINDOW;
+    private static final int SHARED_WINDOW = 2 * Block.STANDARD_WEIGHT;
 
-    /** So many lanes in the queue are a crowd, since one full batch of each would fill the shared window. */
+    /** So many lanes in the queue are a crowd, since one full batch of each would fill the standard shared window. */
     private static final int CROWD = SHARED_WINDOW / BatchHeader.MAX_WEIGHT;
 
     private final Capacity capacity;
+    private final int sharedWindow;
     private final Map<Principal, Long> laneWeights = new HashMap<>();
     private long weight;
     private int busyLanes;
 
     UnexecutedWeight(Capacity capacity) {
         this.capacity = capacity;
+        sharedWindow = sharedWindow(capacity);
+    }
+
+    static int sharedWindow(Capacity capacity) {
+        return capacity.scaled(SHARED_WINDOW);
     }
 
     /** Returns the most that the windows let the queue weigh. */
     static long maxWeight(Capacity capacity) {
-        return SHARED_WINDOW
+        return sharedWindow(capacity)
                 + capacity.reservations().stream()
-                        .mapToLong(UnexecutedWeight::ownWindow)
+                        .mapToLong(reserved -> ownWindow(capacity, reserved))
                         .sum();
     }
 
@@ -53,22 +59,22 @@ final class UnexecutedWeight {
 
     /** Leaves no room in any window. */
     void fill() {
-        weight += SHARED_WINDOW;
+        weight += sharedWindow;
         for (int member = 0; member < capacity.reservations().size(); member++) {
-            add(new MemberId(member), SHARED_WINDOW);
+            add(new MemberId(member), sharedWindow);
         }
     }
 
     long spareRoom() {
-        return SPARE_WINDOW - weight;
+        return capacity.scaled(SPARE_WINDOW) - weight;
     }
 
     /** A shorter queue admits whatever a longer one does. A storage node's lane has no window of its own. */
     boolean admits(BatchHeader batch) {
-        return weight + batch.weight() <= SHARED_WINDOW
+        return weight + batch.weight() <= sharedWindow
                 || (batch.disperser() instanceof MemberId member
                         && laneWeights.getOrDefault(member, 0L) + batch.weight()
-                                <= ownWindow(capacity.reservations().get(member.index())));
+                                <= ownWindow(capacity, capacity.reservations().get(member.index())));
     }
 
     /**
@@ -78,14 +84,14 @@ final class UnexecutedWeight {
     boolean admitsFairly(BatchHeader batch) {
         long queued = laneWeights.getOrDefault(batch.disperser(), 0L);
         return admits(batch)
-                && (weight + batch.weight() <= SHARED_WINDOW
+                && (weight + batch.weight() <= sharedWindow
                         || busyLanes < CROWD
                         || queued == 0
-                        || queued + batch.weight() <= SHARED_WINDOW / busyLanes);
+                        || queued + batch.weight() <= sharedWindow / busyLanes);
     }
 
     /** A member's own window is as deep as its reservation, which is what its client keeps under way. */
-    private static long ownWindow(int reservedPerSecond) {
-        return Math.min(Block.MAX_WEIGHT, BlockBudget.depthOf(reservedPerSecond));
+    private static long ownWindow(Capacity capacity, int reservedPerSecond) {
+        return Math.min(Block.maxWeight(capacity), BlockBudget.depthOf(reservedPerSecond));
     }
 }

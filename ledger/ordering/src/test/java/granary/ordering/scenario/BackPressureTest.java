@@ -31,8 +31,8 @@ class BackPressureTest {
 
         cluster.world.runFor(6000);
 
-        assertThat(cluster.weightOf(SHARED)).isEqualTo(8000);
-        assertThat(cluster.weightOf(new MemberId(0))).isEqualTo(24_000);
+        assertThat(cluster.weightOf(SHARED)).isEqualTo(14_000);
+        assertThat(cluster.weightOf(new MemberId(0))).isEqualTo(18_000);
         assertThat(cluster.chain().getLast().isEmpty()).isTrue();
         assertThat(cluster.failedViews()).isZero();
 

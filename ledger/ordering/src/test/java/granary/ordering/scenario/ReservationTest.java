@@ -42,16 +42,24 @@ class ReservationTest {
 
     @Test
     void blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom() {
-        stage.propose(drainsTheSpare);
-        stage.show(Stage.finalize(drainsTheSpare));
-        Block child = childDrawing(70);
+        Block reserved = stage.block(
+                stage.first, 1, stage.batches.several(12, GREEDY, 1024).toArray(SignedHeader[]::new));
+        Block spare = stage.block(
+                reserved.header(), 2, stage.batches.several(16, SHARED, 1024).toArray(SignedHeader[]::new));
+        for (Block block : List.of(reserved, spare)) {
+            stage.propose(block);
+            stage.show(Stage.finalize(block));
+        }
+        // Of the 70 that a millisecond yields, the reservation takes 12.6.
+        long timeMillis = spare.header().timeMillis() + 1;
+        Block child = stage.blockAt(spare.header(), 3, timeMillis, stage.batches.next(SHARED, 57, timeMillis, 1000));
 
         stage.propose(child);
         reportProgress(0);
-        assertThat(stage.votesIn(2)).as("one executor's word may be a lie").isEmpty();
+        assertThat(stage.votesIn(3)).as("one executor's word may be a lie").isEmpty();
 
         reportProgress(1);
-        assertThat(stage.votesIn(2)).containsExactly(Stage.notarize(child));
+        assertThat(stage.votesIn(3)).containsExactly(Stage.notarize(child));
     }
 
     @ParameterizedTest

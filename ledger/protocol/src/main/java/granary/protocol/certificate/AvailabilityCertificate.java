@@ -95,6 +95,14 @@ public record AvailabilityCertificate(List<SignedHeader> batches, List<Hash> oth
         return bytes() > maxBytes(storage) - (anyEpoch ? 0 : BatchHeader.EPOCH_BYTES);
     }
 
+    public int weight() {
+        int weight = 0;
+        for (SignedHeader signed : batches) {
+            weight += signed.header().weight();
+        }
+        return weight;
+    }
+
     /** The length of the encoding. */
     public int bytes() {
         int bytes = EMPTY_BYTES + others.size() * Hash.BYTES;

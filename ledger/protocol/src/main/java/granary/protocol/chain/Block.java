@@ -11,6 +11,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Epoch;
 import java.util.List;
 import java.util.Optional;
@@ -27,8 +28,11 @@ public record Block(
         AvailabilityCertificate certificate,
         Reservations reservations,
         @Nullable Opening opening) implements Encodable {
-    /** The most that one block's batches may weigh, which bounds an executor's memory and its work for a block. */
-    public static final int MAX_WEIGHT = 16 * BatchHeader.MAX_WEIGHT;
+    /** The most that one block's batches may weigh at the standard capacity, or any below it. */
+    public static final int STANDARD_WEIGHT = 16 * BatchHeader.MAX_WEIGHT;
+
+    /** No charter allows a heavier block. */
+    private static final int GREATEST_WEIGHT = Capacity.scaled(STANDARD_WEIGHT, Capacity.MAX_PER_SECOND);
 
     private static final int HEADER_BYTES = 96;
 
@@ -48,7 +52,7 @@ public record Block(
     }
 
     public Block {
-        MalformedException.require(weightOf(certificate) <= MAX_WEIGHT, "a block's batches weigh too much");
+        MalformedException.require(certificate.weight() <= GREATEST_WEIGHT, "a block's batches weigh too much");
         MalformedException.require(
                 header.isOpening()
                         ? opening != null && certificate.equals(AvailabilityCertificate.EMPTY)
@@ -65,6 +69,11 @@ public record Block(
 
     public Block(BlockHeader header, AvailabilityCertificate certificate, Reservations reservations) {
         this(header, certificate, reservations, null);
+    }
+
+    /** Returns the most that one block's batches may weigh, which bounds an executor's memory and its work for a block. */
+    public static int maxWeight(Capacity capacity) {
+        return capacity.scaled(STANDARD_WEIGHT);
     }
 
     /** Creates the block that ends the parent's epoch and opens the amendment's. */
@@ -128,7 +137,7 @@ public record Block(
     }
 
     public int weight() {
-        return weightOf(certificate);
+        return certificate.weight();
     }
 
     /** The length of the encoding. */
@@ -143,14 +152,6 @@ public record Block(
         } else {
             out.put(header).put(opening.with(reservations));
         }
-    }
-
-    private static int weightOf(AvailabilityCertificate certificate) {
-        int weight = 0;
-        for (SignedHeader signed : certificate.batches()) {
-            weight += signed.header().weight();
-        }
-        return weight;
     }
 
     private static Hash payload(AvailabilityCertificate certificate, Reservations reservations) {

@@ -19,8 +19,6 @@ public final class BlockBudget {
     /** A reservation is deeper than the longest promised wait, so a run of faulty leaders costs a member no tokens. */
     private static final int DEPTH_SECONDS = 2;
 
-    private static final long SPARE_DEPTH = 1000L * Block.MAX_WEIGHT;
-
     /** Every bucket is full after this long, and multiplying a rate by it cannot overflow. */
     private static final long MAX_ELAPSED_MILLIS = Integer.MAX_VALUE;
 
@@ -47,7 +45,7 @@ public final class BlockBudget {
 
     /** Returns the most that the blocks of any period of that length can weigh together. */
     public static long maxWeightWithin(Capacity capacity, long millis) {
-        long depths = SPARE_DEPTH
+        long depths = 1000L * Block.maxWeight(capacity)
                 + 1000
                         * capacity.reservations().stream()
                                 .mapToLong(BlockBudget::depthOf)
@@ -61,7 +59,7 @@ public final class BlockBudget {
     }
 
     public boolean allows(BatchHeader batch) {
-        return fitsInBlock(batch) && spareDeficit + fromSpare(batch) <= SPARE_DEPTH;
+        return fitsInBlock(batch) && spareDeficit + fromSpare(batch) <= 1000L * Block.maxWeight(capacity);
     }
 
     /** The batch must be one that the budget {@linkplain #allows allows}. */
@@ -109,7 +107,7 @@ public final class BlockBudget {
     }
 
     private boolean fitsInBlock(BatchHeader batch) {
-        return weight + batch.weight() <= Block.MAX_WEIGHT;
+        return weight + batch.weight() <= Block.maxWeight(capacity);
     }
 
     private long fromSpare(BatchHeader batch) {

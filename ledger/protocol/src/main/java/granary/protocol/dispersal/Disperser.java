@@ -97,6 +97,7 @@ public final class Disperser {
     private final Host host;
     private final Clock clock;
     private final long periodMillis;
+    private final int maxUnderWay;
     private final Owner owner;
     private final TransactionIntake intake;
     private final List<NodeId> holders;
@@ -119,6 +120,7 @@ public final class Disperser {
         clock = host.clock();
         holders = epoch.storage().nodes();
         periodMillis = ticksPerBatch * epoch.timing().tickMillis();
+        maxUnderWay = StorageMessage.maxUnderWay(epoch.capacity());
         nextCutMillis = clock.steadyMillis();
         nextOfferMillis = nextCutMillis;
         intake = new TransactionIntake(
@@ -134,6 +136,12 @@ public final class Disperser {
     /** The memory that the member's transactions take while they wait to be checked. */
     public long waitingBytesOf(int member) {
         return intake.waitingBytesOf(member);
+    }
+
+    /** Frees the place and the pieces of a batch that is in a final block. A holder that lacks its piece repairs it. */
+    public void onOrdered(Hash batch) {
+        dispersals.remove(batch);
+        cutIfDue();
     }
 
     public void onWanted(NodeId holder, PiecesWanted wanted) {
@@ -188,7 +196,7 @@ public final class Disperser {
                 || (intake.hasChecked()
                         && clock.steadyMillis() >= nextCutMillis
                         && !owner.holdsBack(dispersals.size(), clock.steadyMillis() - lastCutMillis));
-        if (due && !coding && dispersals.size() < StorageMessage.MAX_OFFERED && owner.mayCut() && quorumHasRoom()) {
+        if (due && !coding && dispersals.size() < maxUnderWay && owner.mayCut() && quorumHasRoom()) {
             cut();
         }
     }
@@ -224,13 +232,11 @@ public final class Disperser {
         long cutMillis = nextCutTime();
         host.workers().run(() -> code(batch, cutMillis), cut -> {
             coding = false;
-            List<Submission> submissions = batch.stream()
-                    .map(TransactionIntake.Checked::submission)
-                    .distinct()
-                    .toList();
+            var counts = new LinkedHashMap<Submission, Integer>();
+            batch.forEach(checked -> counts.merge(checked.submission(), 1, Integer::sum));
             cut.ifPresentOrElse(
-                    signed -> disperse(signed, submissions),
-                    () -> submissions.stream().filter(Submission::isWanted).forEach(Submission::unsigned));
+                    signed -> disperse(signed, counts),
+                    () -> counts.keySet().stream().filter(Submission::isWanted).forEach(Submission::unsigned));
             cutIfDue();
             keepTicking();
         });
@@ -259,8 +265,9 @@ public final class Disperser {
         }
     }
 
-    private void disperse(Cut cut, List<Submission> submissions) {
-        var dispersal = new Dispersal(cut.signed(), cut.pieces(), submissions, clock.steadyMillis());
+    private void disperse(Cut cut, Map<Submission, Integer> counts) {
+        var dispersal = new Dispersal(cut.signed(), cut.pieces(), List.copyOf(counts.keySet()), clock.steadyMillis());
+        counts.forEach((submission, count) -> submission.dispersed(cut.signed().header(), count));
         Hash batch = cut.signed().header().id();
         dispersals.put(batch, dispersal);
         host.monitor().count("batches_cut", 1);
@@ -288,8 +295,9 @@ public final class Disperser {
         }
     }
 
-    private void offer(List<Dispersal> batches, List<NodeId> to) {
-        if (!batches.isEmpty()) {
+    private void offer(List<Dispersal> all, List<NodeId> to) {
+        for (int from = 0; from < all.size(); from += StorageMessage.MAX_OFFERED) {
+            List<Dispersal> batches = all.subList(from, Math.min(all.size(), from + StorageMessage.MAX_OFFERED));
             List<NodeId> reached = to.stream().filter(host.network()::hasRoom).toList();
             batches.forEach(dispersal -> reached.forEach(holder -> dispersal.offered.set(holder.index())));
             host.network()

@@ -33,7 +33,7 @@ public record Capacity(int perSecond, List<Integer> reservations, List<Integer> 
      */
     public static final int STANDARD_DISPERSERS = 9;
 
-    private static final int MAX_PER_SECOND = 1_000_000;
+    public static final int MAX_PER_SECOND = 1_000_000;
 
     /** Slots are numbered with 31 bits. */
     private static final int MAX_RECORDS = 1_000_000_000;
@@ -91,6 +91,15 @@ public record Capacity(int perSecond, List<Integer> reservations, List<Integer> 
     /** An observer has none, and nor has a member that is yet to be admitted. */
     public int reservationOf(int client) {
         return client < reservations.size() ? reservations.get(client) : 0;
+    }
+
+    /** Scales a window that suits the standard capacity in proportion to this one. A smaller capacity leaves it as it is. */
+    public int scaled(int standard) {
+        return scaled(standard, perSecond);
+    }
+
+    public static int scaled(int standard, int perSecond) {
+        return Math.toIntExact((long) standard * Math.max(perSecond, STANDARD_PER_SECOND) / STANDARD_PER_SECOND);
     }
 
     public RecordLimits limitsOf(int member) {

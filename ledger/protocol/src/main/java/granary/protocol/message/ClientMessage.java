@@ -30,10 +30,30 @@ public sealed interface ClientMessage extends Message {
     int MAX_ITEMS = 1024;
 
     /**
-     * Submits transactions to the member's disperser, which does not answer, because only a receipt would prove
-     * anything. The transactions are bare bytes, so that a malformed one spoils no other.
+     * Submits transactions to the member's disperser. They are bare bytes, so that a malformed one spoils no other.
+     *
+     * @param parcel the client's own number for them, by which {@link Ordered} names them
      */
-    record Submit(List<Bytes> transactions) implements ClientMessage {}
+    record Submit(long parcel, List<Bytes> transactions) implements ClientMessage {
+        /** A submission with this number gets no report. */
+        public static final long UNNUMBERED = 0;
+
+        public Submit(List<Bytes> transactions) {
+            this(UNNUMBERED, transactions);
+        }
+    }
+
+    /**
+     * The disperser's word that every transaction of these parcels is in a final block of at most that height. It proves
+     * nothing, but the receipts will show whether it was true.
+     */
+    record Ordered(long height, List<Long> parcels) implements ClientMessage {
+        public Ordered {
+            MalformedException.require(parcels.size() <= MAX_ITEMS, "a report names too many parcels");
+            MalformedException.require(height > 0, "no batch is ordered at that height");
+            parcels = List.copyOf(parcels);
+        }
+    }
 
     /**
      * Subscribes to the outcomes of these transactions at an executor. A watch ends with its answer, its connection, or

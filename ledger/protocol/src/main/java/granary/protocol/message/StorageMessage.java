@@ -6,14 +6,20 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Seal;
 import java.util.List;
 
 /** The messages that disperse a batch's pieces and retrieve them. */
 public sealed interface StorageMessage extends Message {
-    /** The most batches that a disperser has under way, and so the most in an offer or its answer. */
+    /** The most batches in an offer or its answer. At the standard capacity a disperser has no more under way. */
     int MAX_OFFERED = 32;
+
+    /** Returns the most batches that a disperser has under way. */
+    static int maxUnderWay(Capacity capacity) {
+        return capacity.scaled(MAX_OFFERED);
+    }
 
     /** A disperser asks a storage node to keep this piece. There is no answer. */
     record Store(SignedHeader signedHeader, Piece piece) implements StorageMessage {}

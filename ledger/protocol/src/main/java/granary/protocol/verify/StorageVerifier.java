@@ -4,6 +4,7 @@ import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.SignatureClaim;
@@ -66,6 +67,9 @@ public final class StorageVerifier {
 
     private @Nullable Fault faultIn(AvailabilityCertificate certificate) {
         if (certificate.isOversized(epoch.storage())) {
+            return Fault.MALFORMED;
+        }
+        if (certificate.weight() > Block.maxWeight(epoch.capacity())) {
             return Fault.MALFORMED;
         }
         List<Hash> table = certificate.table();

@@ -21,6 +21,7 @@ import granary.protocol.message.ClientMessage.KeyLogRequest;
 import granary.protocol.message.ClientMessage.KeyUses;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
+import granary.protocol.message.ClientMessage.Ordered;
 import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Refusals;
@@ -52,8 +53,11 @@ final class ClientWire {
     static Client.Builder encode(ClientMessage message) {
         Client.Builder out = Client.newBuilder();
         return switch (message) {
-            case Submit(var transactions) ->
+            case Ordered(var height, var parcels) ->
+                out.setOrdered(Client.Ordered.newBuilder().setHeight(height).addAllParcels(parcels));
+            case Submit(var parcel, var transactions) ->
                 out.setSubmit(Client.Submit.newBuilder()
+                        .setParcel(parcel)
                         .addAllTransactions(transactions.stream()
                                 .map(ProtobufFields::packBytes)
                                 .toList()));
@@ -120,9 +124,13 @@ final class ClientWire {
     static ClientMessage decode(Client in) {
         return switch (in.getKindCase()) {
             case SUBMIT ->
-                new Submit(bounded(in.getSubmit().getTransactionsList()).stream()
-                        .map(ProtobufFields::unpackBytes)
-                        .toList());
+                new Submit(
+                        in.getSubmit().getParcel(),
+                        bounded(in.getSubmit().getTransactionsList()).stream()
+                                .map(ProtobufFields::unpackBytes)
+                                .toList());
+            case ORDERED ->
+                new Ordered(in.getOrdered().getHeight(), in.getOrdered().getParcelsList());
             case WATCH -> new Watch(unpackAll(bounded(in.getWatch().getKeysList()), TransactionKey::read));
             case OUTCOMES ->
                 new Outcomes(

@@ -15,6 +15,8 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BlockBudgetTest {
     private static final Capacity THREE_MEMBERS = new Capacity(10_000, List.of(1000, 2000, 100), List.of(0, 0, 0));
@@ -36,7 +38,7 @@ class BlockBudgetTest {
             grab(budget, capacity, 0, random);
             levels = LayoutReader.decode(budget.closing().encode(), Reservations::read);
             weights[height] = budget.weight();
-            assertThat(budget.weight()).isLessThanOrEqualTo(Block.MAX_WEIGHT);
+            assertThat(budget.weight()).isLessThanOrEqualTo(Block.STANDARD_WEIGHT);
         }
 
         for (int first = 1; first <= BLOCKS; first++) {
@@ -102,12 +104,13 @@ class BlockBudgetTest {
         assertThat(budget.allows(batch(SHARED, 851))).isFalse();
     }
 
-    @Test
-    void aBlocksWeightIsCappedThoughItsReservationsAreNot() {
-        var budget =
-                new BlockBudget(new Capacity(100_000, List.of(90_000), List.of(0)), Reservations.FULL, Long.MAX_VALUE);
+    @ParameterizedTest
+    @CsvSource({"20000, 16", "70000, 16", "140000, 32", "700000, 160"})
+    void aBlocksWeightIsCappedByTheCapacityThoughItsReservationsAreNot(int perSecond, int batches) {
+        var budget = new BlockBudget(
+                new Capacity(perSecond, List.of(perSecond), List.of(0)), Reservations.FULL, Long.MAX_VALUE);
 
-        assertThat(budget.chargeAll(Collections.nCopies(16, batch(new MemberId(0), 1024))))
+        assertThat(budget.chargeAll(Collections.nCopies(batches, batch(new MemberId(0), 1024))))
                 .isTrue();
         assertThat(budget.allows(batch(new MemberId(0), 1))).isFalse();
         assertThat(budget.reserves(batch(new MemberId(0), 1))).isFalse();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Enforces each lane's quota of unordered batches on this node, and suspends lanes that disperse void batches.
  * Reservations bind only when a block is voted on, so a holder has to protect itself from batches that are never
- * ordered. No lane shares anything with another, and so none can use up another's quota.
+ * ordered. No lane shares anything with another, and so none can use up another's quota. The quotas grow with a capacity above the standard one.
  */
 public final class LaneQuotas {
     /**
@@ -107,7 +107,7 @@ public final class LaneQuotas {
     boolean admits(BatchHeader header) {
         Quota quota = of(header.disperser());
         long nowMillis = clock.steadyMillis();
-        return quota.unordered.size() < MAX_UNORDERED
+        return quota.unordered.size() < epoch.capacity().scaled(MAX_UNORDERED)
                 && !isSuspended(header.disperser())
                 && (!isThin(header) || quota.thinBatches.waitMillis(nowMillis) == 0);
     }
@@ -141,9 +141,10 @@ public final class LaneQuotas {
      */
     boolean mayForward(Principal lane) {
         Quota quota = of(lane);
+        int mostReserved = epoch.capacity().scaled(MAX_FORWARDED_WEIGHT);
         long earnedWeight =
                 Math.max(quota.recentWeight, recentWeightOfAll / epoch.members().size());
-        return quota.unorderedWeight <= Math.min(MAX_FORWARDED_WEIGHT, quota.reservedWeight) + earnedWeight;
+        return quota.unorderedWeight <= Math.min(mostReserved, quota.reservedWeight) + earnedWeight;
     }
 
     /**
@@ -151,7 +152,7 @@ public final class LaneQuotas {
      * is at most a block's weight.
      */
     boolean mayForwardWhileSlow(Principal lane) {
-        return of(lane).unorderedWeight <= Block.MAX_WEIGHT;
+        return of(lane).unorderedWeight <= Block.maxWeight(epoch.capacity());
     }
 
     public void onFollowed(ChainSegment segment) {

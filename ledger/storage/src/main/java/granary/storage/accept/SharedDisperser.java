@@ -1,5 +1,8 @@
 package granary.storage.accept;
 
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.ChainSegment;
 import granary.protocol.codec.Bytes;
 import granary.protocol.dispersal.Disperser;
 import granary.protocol.dispersal.Submission;
@@ -8,7 +11,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PiecesWanted;
-import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
@@ -28,14 +30,36 @@ public final class SharedDisperser implements Disperser.Owner {
     /** All members' waiting transactions share this limit. No member gets more than a client has in flight. */
     private static final int MAX_WAITING_BYTES = 48 << 20;
 
-    /** The transactions that may wait at a disperser from one member. */
+    /** The transactions that may wait at a disperser from one member. Both limits grow with the capacity. */
     private static final int MAX_WAITING_BYTES_EACH = 10 << 20;
 
-    private record ClientSubmission(int member, List<Bytes> transactions, long untilMillis, Clock clock)
-            implements Submission {
+    private final class ClientSubmission implements Submission {
+        private final int member;
+        private final List<Bytes> transactions;
+        private final OrderReports.Countdown countdown;
+        private final long untilMillis;
+
+        ClientSubmission(ClientId client, Submit submit) {
+            member = client.member();
+            transactions = new ArrayList<>(submit.transactions());
+            countdown = new OrderReports.Countdown(client, submit);
+            untilMillis =
+                    host.clock().steadyMillis() + identity.epoch().timing().receiptDeadlineMillis();
+        }
+
+        @Override
+        public int member() {
+            return member;
+        }
+
+        @Override
+        public List<Bytes> transactions() {
+            return transactions;
+        }
+
         @Override
         public boolean isWanted() {
-            return clock.steadyMillis() < untilMillis;
+            return host.clock().steadyMillis() < untilMillis;
         }
 
         /**
@@ -47,15 +71,9 @@ public final class SharedDisperser implements Disperser.Owner {
             transactions.set(index, Bytes.EMPTY);
         }
 
-        /** Submissions are compared by identity, because comparing their transactions would be expensive. */
         @Override
-        public boolean equals(Object other) {
-            return this == other;
-        }
-
-        @Override
-        public int hashCode() {
-            return Long.hashCode(untilMillis) + member;
+        public void dispersed(BatchHeader batch, int count) {
+            reports.onDispersed(batch, countdown, count);
         }
     }
 
@@ -65,6 +83,7 @@ public final class SharedDisperser implements Disperser.Owner {
     private final LaneQuotas quotas;
     private final StorageReadiness readiness;
     private final Disperser disperser;
+    private final OrderReports reports;
     private final long maxWaitingBytesEach;
 
     public SharedDisperser(
@@ -75,9 +94,12 @@ public final class SharedDisperser implements Disperser.Owner {
         this.quotas = quotas;
         this.readiness = readiness;
         disperser = new Disperser(identity.self(), identity.signer(), identity.verifier(), host, 1, this);
+        reports = new OrderReports(host.network());
         int members = Collections.frequency(
                 identity.epoch().capacity().dispersers(), identity.self().index());
-        maxWaitingBytesEach = Math.min(MAX_WAITING_BYTES_EACH, MAX_WAITING_BYTES / Math.max(1, members));
+        maxWaitingBytesEach = identity.epoch()
+                .capacity()
+                .scaled(Math.min(MAX_WAITING_BYTES_EACH, MAX_WAITING_BYTES / Math.max(1, members)));
     }
 
     public void onSubmit(ClientId client, Submit submit) {
@@ -86,10 +108,18 @@ public final class SharedDisperser implements Disperser.Owner {
         } else if (disperser.waitingBytesOf(client.member()) >= maxWaitingBytesEach) {
             host.monitor().count("submits_dropped", 1);
         } else {
-            long untilMillis =
-                    host.clock().steadyMillis() + identity.epoch().timing().receiptDeadlineMillis();
-            disperser.submit(new ClientSubmission(
-                    client.member(), new ArrayList<>(submit.transactions()), untilMillis, host.clock()));
+            disperser.submit(new ClientSubmission(client, submit));
+        }
+    }
+
+    public void onFollowed(ChainSegment segment) {
+        for (Block block : segment.blocks()) {
+            reports.onFinal(block);
+            for (BatchHeader batch : block.batches()) {
+                if (batch.disperser().equals(identity.self())) {
+                    disperser.onOrdered(batch.id());
+                }
+            }
         }
     }
 
@@ -104,7 +134,9 @@ public final class SharedDisperser implements Disperser.Owner {
     /** The disperser stops at half of a holder's quota, which leaves a margin for holders that hear of blocks late. */
     @Override
     public boolean mayCut() {
-        return readiness.maySign() && quotas.unorderedBatches(identity.self()) < StorageMessage.MAX_OFFERED;
+        return readiness.maySign()
+                && quotas.unorderedBatches(identity.self())
+                        < StorageMessage.maxUnderWay(identity.epoch().capacity());
     }
 
     @Override

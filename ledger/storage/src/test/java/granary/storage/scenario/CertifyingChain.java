@@ -152,7 +152,7 @@ final class CertifyingChain extends ScriptedChain {
         int weight = 0;
         for (Certified certificate : seen.values()) {
             BatchHeader header = certificate.header();
-            boolean fits = weight + header.weight() <= Block.MAX_WEIGHT;
+            boolean fits = weight + header.weight() <= Block.STANDARD_WEIGHT;
             if (fits && header.mayBeOrderedAt(timeMillis) && !ordered.contains(certificate.batch())) {
                 due.add(certificate);
                 weight += header.weight();

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class AuditReplay implements Machine {
     private static final int BATCHES_PER_WAVE = 64;
     private static final int MAX_BATCHES_AHEAD = 8 * BATCHES_PER_WAVE;
-    private static final int MAX_BYTES_AHEAD = 6 * Block.MAX_WEIGHT * BatchHeader.BYTES_PER_UNIT;
+    private static final int MAX_BYTES_AHEAD = 6 * Block.STANDARD_WEIGHT * BatchHeader.BYTES_PER_UNIT;
     private static final int BYTES_PER_RUN = 8 << 20;
     private static final int MAX_BLOCKS_AHEAD = 512;
 

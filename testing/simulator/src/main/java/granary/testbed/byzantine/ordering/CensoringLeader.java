@@ -114,7 +114,7 @@ public final class CensoringLeader extends ByzantineBehaviour {
     /** Voters refuse a block that draws on the spare while executors are behind, so a full one is not always the worst. */
     private AvailabilityCertificate fillWithJunk(long timeMillis, BlockBudget budget) {
         var builder = new CertificateBuilder(context.genesis().storage());
-        long maxWeight = context.uses(LieVariant.JUNK) ? context.share(Block.MAX_WEIGHT) : 0;
+        long maxWeight = context.uses(LieVariant.JUNK) ? context.share(Block.STANDARD_WEIGHT) : 0;
         junk.forEach((signed, parts) -> {
             BatchHeader header = signed.header();
             if (header.mayBeOrderedAt(timeMillis)

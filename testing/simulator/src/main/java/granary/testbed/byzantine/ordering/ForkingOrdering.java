@@ -162,7 +162,7 @@ public final class ForkingOrdering {
             BatchHeader header = batch.signed().header();
             if (!branch.ordered.contains(header.id())
                     && header.mayBeOrderedAt(timeMillis)
-                    && weight + header.weight() <= Block.MAX_WEIGHT
+                    && weight + header.weight() <= Block.STANDARD_WEIGHT
                     && branch.growth.orders().test(header)
                     && certificate.add(batch.signed(), batch.parts().values())) {
                 branch.ordered.add(header.id());

@@ -140,7 +140,7 @@ public final class UncertifiedLeader extends ByzantineBehaviour {
         if (flaw == LieVariant.OVERDRAWN) {
             // It claims that its batches cost nothing or, if they leave all buckets full, that the spare is used up.
             var misstated = block.reservations().equals(Reservations.FULL)
-                    ? new Reservations(1000 * Block.MAX_WEIGHT, List.of())
+                    ? new Reservations(1000 * Block.STANDARD_WEIGHT, List.of())
                     : Reservations.FULL;
             return Forgery.instead(block, timeMillis, block.certificate(), misstated);
         }

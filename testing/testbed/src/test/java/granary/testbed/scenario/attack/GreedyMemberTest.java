@@ -151,7 +151,7 @@ class GreedyMemberTest {
 
         // Unchecked it would be 60,000. Checkpoints keep up here, so ids do not linger for them.
         long bound = BlockBudget.maxWeightWithin(ledger.world().genesis().capacity(), IdWindow.spanMillis(TIMING));
-        assertThat(mostIds).isBetween((long) Block.MAX_WEIGHT, bound);
+        assertThat(mostIds).isBetween((long) Block.STANDARD_WEIGHT, bound);
         assertThat(ledger.save(ledger.transfer(0, 1, 1))).isInstanceOf(Answer.Settled.class);
     }
 

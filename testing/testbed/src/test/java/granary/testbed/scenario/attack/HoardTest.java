@@ -167,7 +167,7 @@ class HoardTest {
         }
 
         assertThat(bound).as("the hoard would overrun the heap").isLessThan((long) hoard.size() * BATCH_TRANSACTIONS);
-        assertThat(most).isBetween((long) Block.MAX_WEIGHT, bound);
+        assertThat(most).isBetween((long) Block.STANDARD_WEIGHT, bound);
         assertThat(answers.stream().map(ledger::await))
                 .as("honest members are answered within 5 s throughout")
                 .allMatch(Answer.Settled.class::isInstance);
@@ -208,7 +208,7 @@ class HoardTest {
 
     /** A block as heavy as any may be, from what is left of the hoard, so that only the budget stands against it. */
     private Proposal ofHoard(SimNode leader, Block honest, int turn) {
-        int count = Block.MAX_WEIGHT / BATCH_TRANSACTIONS;
+        int count = Block.STANDARD_WEIGHT / BATCH_TRANSACTIONS;
         var batches = new ArrayList<>(hoard.reversed());
         OneChain chain = ledger.checkers().chain();
         LongStream.rangeClosed(1, chain.tip().height())
