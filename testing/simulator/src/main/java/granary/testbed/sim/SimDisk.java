@@ -161,6 +161,7 @@ public final class SimDisk {
     }
 
     void replace(Copy contents) {
+        files.replace(contents.files());
         durable.clear();
         rotten.clear();
         shownRot = false;
