@@ -7,14 +7,11 @@ import granary.execution.index.IndexMode;
 /**
  * Sizes and periods that each executor may choose for itself. None of them affects an outcome.
  *
- * @param sliceTransactions how many transactions are applied, counting one with several operations as several, before
- *     other events get a turn
  * @param recentBlocks how many blocks' results can be proven without the disk
  * @param tipLagBlocks further behind than this, the node stops answering clients
  * @param segmentBlocks the most blocks whose accounts an indexer buffers before it writes them as a segment
  */
 public record ExecutionTuning(
-        int sliceTransactions,
         int recentBlocks,
         int tipLagBlocks,
         Checkpointer.Period checkpoints,
@@ -22,7 +19,6 @@ public record ExecutionTuning(
         IndexMode indexing,
         int segmentBlocks) {
     public static final ExecutionTuning STANDARD = new ExecutionTuning(
-            4096,
             256,
             128,
             new Checkpointer.Period(64, 180_000),
@@ -30,12 +26,11 @@ public record ExecutionTuning(
             IndexMode.KEEP,
             4096);
 
-    /** These values are so small that a simulated minute exercises slices, checkpoints, the disk and snapshots. */
+    /** These values are so small that a simulated minute exercises checkpoints, the disk and snapshots. */
     public static final ExecutionTuning SIMULATION = new ExecutionTuning(
-            3, 4, 16, new Checkpointer.Period(5, 50), new StateSyncClient.Limits(20, 4000), IndexMode.KEEP, 7);
+            4, 16, new Checkpointer.Period(5, 50), new StateSyncClient.Limits(20, 4000), IndexMode.KEEP, 7);
 
     public ExecutionTuning with(IndexMode other) {
-        return new ExecutionTuning(
-                sliceTransactions, recentBlocks, tipLagBlocks, checkpoints, snapshots, other, segmentBlocks);
+        return new ExecutionTuning(recentBlocks, tipLagBlocks, checkpoints, snapshots, other, segmentBlocks);
     }
 }

@@ -21,13 +21,14 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Parallel;
 import granary.protocol.state.Attestation;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state machine: one ledger in memory, with its checkpointer and the servers that read it. It runs
- * blocks in order, on the machine's thread, a slice at a time. It applies a block while the echoes travel, and finishes
+ * blocks in order. A task applies a block while the echoes travel, and the machine's thread finishes
  * it only once it is confirmed, so nothing that it has attested, archived, indexed or served is ever given up. Adopting a snapshot ends one replica, and the next
  * starts from the disk.
  */
@@ -140,8 +141,7 @@ final class Replica {
         host.monitor()
                 .gauge("lag_blocks", Math.max(0, node.chain.follower().tip().height() - height()));
         host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
-        host.monitor().gauge("ids_in_window", ledger.window().size());
-        host.monitor().gauge("keys_in_window", ledger.keys().size());
+        reportWindows();
         host.monitor().gauge("register_records", ledger.register().size());
         clients.tick();
         indexServer.tick();
@@ -162,31 +162,60 @@ final class Replica {
         node.reader.seek(height() + (runningIsSuspect ? 2 : 1));
     }
 
-    /** Runs one slice, if there is anything to run, and then lets other events in before the next. */
+    /** Begins a block and finishes one, as far as it can. Other events get a turn before it finishes another. */
     void advance() {
         if (closed || yielding) {
             return;
         }
-        node.reader.feed();
-        boolean wasApplied = running != null && running.run.isDone();
-        Running current = running == null ? begin() : running;
-        running = current;
-        if (current == null) {
-            return;
-        }
-        if (!current.run.isDone()) {
-            current.run.advance(node.tuning.sliceTransactions());
-            yieldTurn();
-        }
-        // A block of void batches is done as soon as it begins, and its weight must be reported too.
-        if (current.run.isDone() && !wasApplied) {
-            onApplied(current.block);
-        }
-        if (current.run.isDone() && isConfirmed(current.block.header())) {
+        applyNext();
+        Running current = running;
+        if (current != null && !ledger.windowsAreLent() && isConfirmed(current.block.header())) {
             running = null;
             runningIsSuspect = false;
             yieldTurn();
-            finish(current.block, ledger.finish(current.run));
+            finish(current.block, ledger.finish(current.run, host.workers().parallel()));
+            if (!closed) {
+                applyNext();
+            }
+        }
+    }
+
+    private void applyNext() {
+        node.reader.feed();
+        Running next = running == null ? begin() : null;
+        if (next == null) {
+            return;
+        }
+        running = next;
+        Parallel parallel = host.workers().parallel();
+        if (next.run.isEmpty()) {
+            next.run.run(parallel);
+            // A block of void batches has a weight, which must be reported too.
+            onApplied(next.block);
+            return;
+        }
+        ledger.setWindowsLent(true);
+        host.workers()
+                .run(
+                        () -> {
+                            next.run.run(parallel);
+                            return next.block;
+                        },
+                        block -> {
+                            ledger.setWindowsLent(false);
+                            if (!closed) {
+                                reportWindows();
+                                clients.applied();
+                                onApplied(block);
+                                advance();
+                            }
+                        });
+    }
+
+    private void reportWindows() {
+        if (!ledger.windowsAreLent()) {
+            host.monitor().gauge("ids_in_window", ledger.window().size());
+            host.monitor().gauge("keys_in_window", ledger.keys().size());
         }
     }
 

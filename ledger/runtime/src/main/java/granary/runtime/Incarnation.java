@@ -6,6 +6,7 @@ import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Network;
+import granary.protocol.port.Parallel;
 import granary.protocol.port.Workers;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -112,6 +113,11 @@ final class Incarnation implements Executor, Clock, Workers {
     @Override
     public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
         hand(pools.background(), task, done);
+    }
+
+    @Override
+    public Parallel parallel() {
+        return pools::forkAndJoin;
     }
 
     private <T> void hand(Executor pool, Supplier<T> task, Consumer<T> done) {

@@ -180,7 +180,7 @@ public final class Checkpointer {
     private void onDurable(LedgerHead head) {
         writing = false;
         if (!closed) {
-            ledger.window().forgetClosedAt(head.timeMillis());
+            ledger.forgetIdsClosedAt(head.timeMillis());
             host.monitor().gauge("checkpoint_height", head.height());
             writeIfDue();
             written.run();

@@ -18,6 +18,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.keys.Claim;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Hold;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
@@ -33,8 +34,8 @@ import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes one block: it first expires the holds that are due, and then runs the transactions. It runs a slice at a
- * time, so that its caller may pause.
+ * Executes one block: it first expires the holds that are due, and then runs the transactions. It only reads the
+ * register, so a task may run it while the register is being served.
  */
 public final class BlockExecution {
     /** However many holds are made to lapse together, no block has to end more than this. */
@@ -75,18 +76,21 @@ public final class BlockExecution {
         state.begin(header);
     }
 
-    /** Takes about that many steps, each an operation or a hold that expires. It splits no transaction. */
-    public void advance(int most) {
-        int left = most - sweep(most);
-        while (left > 0 && !unread.isEmpty()) {
-            left -= runGroup(Math.min(left, GROUP_SIZE));
+    /** Runs the whole block, and builds its trees. The rules run on the calling thread, and a large block's hashing is split. */
+    public void run(Parallel parallel) {
+        sweep();
+        while (!unread.isEmpty()) {
+            runGroup();
         }
-        if (isDone()) {
-            trees();
-        }
+        var packed = new PackedResults(header.height(), Bytes.wrap(results.toArray()));
+        trees = new Trees(
+                new ResultTree(packed, parallel),
+                state.endEntries(parallel),
+                claims.close(parallel.forLeaves(packed.count())));
     }
 
-    public boolean isDone() {
+    /** Whether there is neither a transaction to run nor a hold to expire. */
+    public boolean isEmpty() {
         return unread.isEmpty() && nextDue() == null;
     }
 
@@ -94,23 +98,18 @@ public final class BlockExecution {
         return header;
     }
 
-    /** The block must be done. */
     Trees trees() {
         if (trees == null) {
-            var packed = new PackedResults(header.height(), Bytes.wrap(results.toArray()));
-            trees = new Trees(new ResultTree(packed), state.endEntries(), claims.close());
+            throw new IllegalStateException("block " + header.height() + " has not run to its end");
         }
         return trees;
     }
 
-    private int sweep(int most) {
-        int steps = 0;
-        for (Hold due = nextDue(); due != null && steps < most; due = nextDue()) {
+    private void sweep() {
+        for (Hold due = nextDue(); due != null; due = nextDue()) {
             HoldRules.expire(due, header.timeMillis(), state);
             sweepsLeft--;
-            steps++;
         }
-        return steps;
     }
 
     /**
@@ -121,11 +120,11 @@ public final class BlockExecution {
         return sweepsLeft == 0 ? null : state.firstHoldExpiringBefore(header.timeMillis());
     }
 
-    private int runGroup(int most) {
-        var group = new ArrayList<VerifiedTransaction>(most);
+    private void runGroup() {
+        var group = new ArrayList<VerifiedTransaction>(GROUP_SIZE);
         LayoutReader in = unread.element();
         int operations = 0;
-        while (operations < most && in.remaining() > 0) {
+        while (operations < GROUP_SIZE && in.remaining() > 0) {
             group.add(VerifiedTransaction.read(in));
             operations += Math.max(1, group.getLast().operations().size());
         }
@@ -135,7 +134,6 @@ public final class BlockExecution {
         prefetch(group);
         claims.prefetch(group);
         group.forEach(this::apply);
-        return operations;
     }
 
     private void prefetch(List<VerifiedTransaction> group) {

@@ -15,6 +15,7 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.StateSummary;
@@ -23,7 +24,8 @@ import java.util.List;
 
 /**
  * The ledger's deterministic state machine, whose state is the register, the windows of ids and payment keys, and the frontier of the history
- * tree. The same blocks always give the same results and roots. It is for one thread at a time.
+ * tree. The same blocks always give the same results and roots. It is for one thread at a time,
+ * which may go on reading the head and the register while a task runs a block.
  *
  * <p>It checks no signature and no certificate. Its caller hands it the transactions of a block's batches in order,
  * having left out each batch that is void, or whose certificate is not valid at the block's time.
@@ -33,6 +35,8 @@ public final class Ledger {
     private final IdWindow window;
     private final KeyWindow keys;
     private LedgerHead head;
+    private boolean windowsAreLent;
+    private long forgettableMillis;
 
     /** Resumes after a block. Each window must hold all that belongs in it at that block's time. */
     public Ledger(Epoch epoch, LedgerHead head, Register register, IdWindow window, KeyWindow keys) {
@@ -41,6 +45,7 @@ public final class Ledger {
                 "the register and history are not those of the head");
         this.state = new WorkingState(epoch, register);
         this.head = head;
+        forgettableMillis = head.timeMillis();
         this.window = window;
         this.keys = keys;
     }
@@ -71,27 +76,43 @@ public final class Ledger {
     /** Works as {@link #apply} does, for batches that are packed already. */
     public ExecutedBlock applyPacked(BlockHeader header, List<PackedTransactions> batches) {
         BlockExecution run = begin(header, batches);
-        run.advance(Integer.MAX_VALUE);
-        window.forgetClosedAt(header.timeMillis());
-        return finish(run);
+        run.run(Parallel.SERIAL);
+        forgetIdsClosedAt(header.timeMillis());
+        return finish(run, Parallel.SERIAL);
     }
 
-    /** Begins a block for a caller that runs it in slices, and that tells the {@link #window} itself when to forget. */
+    /** Begins a block for a caller that runs and finishes it, and that says itself when ids may be forgotten. */
     public BlockExecution begin(BlockHeader header, List<PackedTransactions> batches) {
         requireNext(header);
         return new BlockExecution(header, batches, state, window, new ClaimRules(header, state, keys));
     }
 
-    public ExecutedBlock finish(BlockExecution run) {
+    /** Says whether a task is running a block. The windows are then that task's alone. */
+    public void setWindowsLent(boolean lent) {
+        windowsAreLent = lent;
+        forgetIdsClosedAt(forgettableMillis);
+    }
+
+    public boolean windowsAreLent() {
+        return windowsAreLent;
+    }
+
+    /** Forgets the ids that closed before this time, which the ledger has reached, as soon as no task has the window. */
+    public void forgetIdsClosedAt(long ledgerMillis) {
+        forgettableMillis = ledgerMillis;
+        if (!windowsAreLent) {
+            window.forgetClosedAt(ledgerMillis);
+        }
+    }
+
+    public ExecutedBlock finish(BlockExecution run, Parallel parallel) {
         BlockHeader header = run.header();
         requireNext(header);
-        if (!run.isDone()) {
-            throw new IllegalStateException("block " + header.height() + " has not run to its end");
-        }
+
         BlockExecution.Trees trees = run.trees();
         EntryTree entries = trees.entries();
         ResultTree tree = trees.results();
-        RegisterChange change = state.close(entries);
+        RegisterChange change = state.close(parallel);
         var record = new BlockRecord(
                 header.height(),
                 header.digest(),
@@ -116,11 +137,19 @@ public final class Ledger {
     }
 
     public IdWindow window() {
+        requireWindows();
         return window;
     }
 
     public KeyWindow keys() {
+        requireWindows();
         return keys;
+    }
+
+    private void requireWindows() {
+        if (windowsAreLent) {
+            throw new IllegalStateException("a task has the windows");
+        }
     }
 
     private static StateSummary summary(Register register, HistoryFrontier history) {

@@ -1,5 +1,5 @@
 /**
- * The ledger as a function from blocks to results and state roots. It lives in memory and uses no port, so a node, an
+ * The ledger as a function from blocks to results and state roots. It lives in memory and uses no clock, disk or network, so a node, an
  * audit and the simulator all run the same code. Start at {@code Ledger}, and at {@code BlockExecution}, which runs one
  * block and leaves an {@code ExecutedBlock}.
  *

@@ -85,6 +85,11 @@ public final class ClientRequestHandler {
         watches.disconnected(client);
     }
 
+    /** A task has applied a block, and given the id window back. */
+    public void applied() {
+        watches.lookUpDeferred();
+    }
+
     public void ran(ExecutedBlock block, boolean finalizedItself) {
         readView.ran(block, finalizedItself, clock.steadyMillis());
         watches.ran(block);

@@ -36,6 +36,9 @@ final class WatchServer {
     private final LinkedHashMap<ClientId, ConnectionWatches> watchers = new LinkedHashMap<>();
     private final OpenWatches open = new OpenWatches();
 
+    /** The open watches that came while a task had the id window, and so have not been looked up in it. */
+    private List<TransactionKey> deferred = new ArrayList<>();
+
     /** A member has one lookup task running at a time, however many connections it opens. */
     private final BitSet membersWithLookups = new BitSet();
 
@@ -58,7 +61,14 @@ final class WatchServer {
         ConnectionWatches watcher = watchers.computeIfAbsent(client, ConnectionWatches::new);
         // A client without open watches has been sent no seals, and needs one to date its own batches by.
         boolean owesSeal = watcher.size() == 0;
-        keys.forEach(key -> answerOrWatch(watcher, key));
+        for (TransactionKey key : keys) {
+            if (!readView.ledger().windowsAreLent()) {
+                answerOrWatch(watcher, key);
+            } else if (watcher.open.add(key)) {
+                open.add(key, watcher);
+                deferred.add(key);
+            }
+        }
         serve(watcher, owesSeal);
     }
 
@@ -76,6 +86,21 @@ final class WatchServer {
         if (watcher != null) {
             watcher.open.forEach(key -> open.remove(key, watcher));
             quota.charge(client.member(), -watcher.charged);
+        }
+    }
+
+    void lookUpDeferred() {
+        IdWindow window = readView.ledger().window();
+        boolean anyConcluded = false;
+        for (TransactionKey key : deferred) {
+            if (isClosed(key) || window.statusOf(key) instanceof IdStatus.Ran) {
+                reevaluate(key);
+                anyConcluded = true;
+            }
+        }
+        deferred = new ArrayList<>();
+        if (anyConcluded) {
+            tick();
         }
     }
 

@@ -8,6 +8,7 @@ import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Catalogue;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
@@ -37,11 +38,11 @@ public final class LedgerCost {
     private static final int FOUNDED = Integer.getInteger("accounts", 2_000_000);
     private static final int OPENED = 1_000_000;
     private static final int MEMBERS = 40;
-    private static final int SLICE = 4096;
+
     private static final int LEGS = TransactionBody.MAX_OPERATIONS;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    private record Cost(long nanos, long longestPauseNanos, long bytes) {}
+    private record Cost(long nanos, long finishNanos, long bytes) {}
 
     private final Fixture fixture = new Fixture(Collections.nCopies(FOUNDED, 1L << 40), MEMBERS);
     private final Ledger ledger = fixture.open(1);
@@ -82,10 +83,10 @@ public final class LedgerCost {
                 .toList()
                 .get(blocks / 4);
         System.out.printf(
-                "%d ns and %d bytes a transaction; the longest slice took %d ms; the root is %s%n",
+                "%d ns and %d bytes a transaction; finishing the block took %d ms; the root is %s%n",
                 median.nanos / size,
                 median.bytes / size,
-                median.longestPauseNanos / 1_000_000,
+                median.finishNanos / 1_000_000,
                 ledger.head().state().root());
     }
 
@@ -95,19 +96,16 @@ public final class LedgerCost {
         BlockHeader header = Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 100);
         long bytes = THREADS.getCurrentThreadAllocatedBytes();
         long began = THREADS.getCurrentThreadCpuTime();
-        long longest = 0;
+
         BlockExecution run = ledger.begin(header, batches);
-        ledger.window().forgetClosedAt(header.timeMillis());
-        while (!run.isDone()) {
-            long sliceBegan = THREADS.getCurrentThreadCpuTime();
-            run.advance(SLICE);
-            if (run.isDone()) {
-                ledger.finish(run);
-            }
-            longest = Math.max(longest, THREADS.getCurrentThreadCpuTime() - sliceBegan);
-        }
+        ledger.forgetIdsClosedAt(header.timeMillis());
+        run.run(Parallel.SERIAL);
+        long applied = THREADS.getCurrentThreadCpuTime();
+        ledger.finish(run, Parallel.SERIAL);
         return new Cost(
-                THREADS.getCurrentThreadCpuTime() - began, longest, THREADS.getCurrentThreadAllocatedBytes() - bytes);
+                THREADS.getCurrentThreadCpuTime() - began,
+                THREADS.getCurrentThreadCpuTime() - applied,
+                THREADS.getCurrentThreadAllocatedBytes() - bytes);
     }
 
     /** Every opened account has the key of account 0. */

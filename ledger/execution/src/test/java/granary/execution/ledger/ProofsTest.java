@@ -9,6 +9,7 @@ import granary.execution.ledger.register.RegisterChange;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.BlockRecord;
@@ -72,7 +73,7 @@ class ProofsTest {
                     .limit(block % 3 * 1000)
                     .toList();
             BlockExecution run = ledger.begin(next, List.of(PackedTransactions.of(transfers)));
-            run.advance(transfers.size());
+            run.run(Parallel.SERIAL);
 
             for (int earlier = 0; earlier <= block; earlier++) {
                 List<RegisterChange> since = blocks.subList(earlier, block).stream()
@@ -81,7 +82,7 @@ class ProofsTest {
                 assertThat(ranges.stream().map(range -> ledger.register().proveBefore(since, range)))
                         .isEqualTo(proofs.get(earlier));
             }
-            blocks.add(ledger.finish(run));
+            blocks.add(ledger.finish(run, Parallel.SERIAL));
         }
     }
 

@@ -9,6 +9,7 @@ import granary.execution.ledger.rules.RecordEdits;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RegisterRecord;
@@ -45,7 +46,7 @@ class TradePropertiesTest {
     }
 
     @Property(tries = 40)
-    void neitherSlicesNorRestartsChangeARoot(@ForAll long seed) {
+    void neitherBatchesNorRestartsChangeARoot(@ForAll long seed) {
         RecordLimits limits = seed % 2 == 0 ? RecordLimits.STANDARD : new RecordLimits(30, 2);
         var market = new Market(limits);
         var random = new SplittableRandom(seed);
@@ -58,11 +59,10 @@ class TradePropertiesTest {
                     transactions.stream()
                             .map(one -> PackedTransactions.of(List.of(one)))
                             .toList());
-            while (!run.isDone()) {
-                run.advance(random.nextInt(1, 4));
-            }
+            run.run(Parallel.SERIAL);
 
-            assertThat(ledger.finish(run).head()).isEqualTo(market.ledger().head());
+            assertThat(ledger.finish(run, Parallel.SERIAL).head())
+                    .isEqualTo(market.ledger().head());
         });
     }
 

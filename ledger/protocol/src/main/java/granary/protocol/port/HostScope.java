@@ -82,6 +82,11 @@ public final class HostScope {
         }
 
         @Override
+        public Parallel parallel() {
+            return outer.workers().parallel();
+        }
+
+        @Override
         public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
             outer.workers().runInBackground(task, result -> ifOpen(() -> done.accept(result)));
         }

@@ -17,4 +17,9 @@ public interface Workers {
      * transfers.
      */
     <T> void runInBackground(Supplier<T> task, Consumer<T> done);
+
+    /** The cores among which work that a transfer is waiting for may be split. */
+    default Parallel parallel() {
+        return Parallel.SERIAL;
+    }
 }

@@ -12,6 +12,7 @@ import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Network;
+import granary.protocol.port.Parallel;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
@@ -256,6 +257,12 @@ final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
         } else {
             work(threads.background(), task, done);
         }
+    }
+
+    /** The parts run last to first, so that one which relies on an earlier part is found out. */
+    @Override
+    public Parallel parallel() {
+        return (parts, part) -> Parallel.SERIAL.forEach(parts, index -> part.accept(parts - 1 - index));
     }
 
     /** The task runs well before its event, so that what it read from the disk may have changed by then. */

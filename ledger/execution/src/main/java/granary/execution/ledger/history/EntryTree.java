@@ -3,6 +3,7 @@ package granary.execution.ledger.history;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.port.Parallel;
 import java.util.List;
 import java.util.Objects;
 
@@ -12,15 +13,13 @@ public final class EntryTree {
     private final FlatMerkleTree tree;
 
     public EntryTree(PackedEntries entries) {
-        this(entries, entries.hashes());
+        this(entries, entries.hashes(), Parallel.SERIAL);
     }
 
     /** Builds the tree from entries that are hashed already. The hashes are copied. */
-    public EntryTree(PackedEntries entries, byte[] hashes) {
+    public EntryTree(PackedEntries entries, byte[] hashes, Parallel parallel) {
         this.entries = entries;
-        tree = new FlatMerkleTree(entries.count());
-        tree.setLeafHashes(hashes);
-        tree.rehashAll();
+        tree = FlatMerkleTree.ofHashes(hashes, parallel);
     }
 
     public PackedEntries packed() {

@@ -3,6 +3,7 @@ package granary.execution.ledger.history;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.port.Parallel;
 import java.util.ArrayList;
 import java.util.Arrays;
 
@@ -11,36 +12,56 @@ final class FlatMerkleTree {
 
     private static final int PAIR_BYTES = 2 * Hash.BYTES;
 
+    /** Each subtree of this level is hashed as one part, while it is in one core's cache. */
+    private static final int PART_LEVEL = 11;
+
     private final int leaves;
     private final byte[][] levels;
 
-    FlatMerkleTree(int leaves) {
+    /** Writes the hashes of the leaves in a range to their places among all the leaves' hashes. */
+    private interface LeafHasher {
+        void hash(int first, int end, byte[] hashes);
+    }
+
+    private FlatMerkleTree(int leaves, LeafHasher hasher, Parallel parallel) {
         this.leaves = leaves;
         int height = leaves <= 1 ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(leaves - 1);
         levels = new byte[height + 1][];
         // Each level has room for whole pairs. What is hashed from a lone node and its blank is then overwritten.
         Arrays.setAll(levels, level -> new byte[Math.ceilDiv(width(level), 2) * PAIR_BYTES]);
+        parallel.forLeaves(leaves).forEach(width(PART_LEVEL), part -> {
+            int first = part << PART_LEVEL;
+            int end = Math.min(leaves, first + (1 << PART_LEVEL));
+            hasher.hash(first, end, levels[0]);
+            for (int level = 1; level <= Math.min(PART_LEVEL, height); level++) {
+                hashNodes(level, first >> level, ((end - 1) >> level) + 1);
+            }
+        });
+        for (int level = PART_LEVEL + 1; level <= height; level++) {
+            hashNodes(level, 0, width(level));
+        }
     }
 
-    /** Sets neighbouring leaves from bytes that lie back to back. The nodes above are stale until {@link #rehashAll}. */
-    void setLeaves(int first, byte[] source, int leafBytes) {
-        HashDomain.LEAF.hashEach(source.length / leafBytes, source, 0, leafBytes, levels[0], first * Hash.BYTES);
+    /** Builds the tree over values of one length that lie back to back. */
+    static FlatMerkleTree ofValues(byte[] values, int valueBytes, Parallel parallel) {
+        return new FlatMerkleTree(
+                values.length / valueBytes,
+                (first, end, hashes) -> HashDomain.LEAF.hashEach(
+                        end - first, values, first * valueBytes, valueBytes, hashes, first * Hash.BYTES),
+                parallel);
     }
 
-    /** Sets every leaf from hashes that lie back to back. */
-    void setLeafHashes(byte[] hashes) {
-        System.arraycopy(hashes, 0, levels[0], 0, leaves * Hash.BYTES);
+    /** Builds the tree over leaves whose hashes lie back to back. They are copied. */
+    static FlatMerkleTree ofHashes(byte[] given, Parallel parallel) {
+        return new FlatMerkleTree(
+                given.length / Hash.BYTES,
+                (first, end, hashes) -> System.arraycopy(
+                        given, first * Hash.BYTES, hashes, first * Hash.BYTES, (end - first) * Hash.BYTES),
+                parallel);
     }
 
     Hash leaf(int index) {
         return Hash.at(levels[0], index * Hash.BYTES);
-    }
-
-    void rehashAll() {
-        for (int level = 1; level < levels.length; level++) {
-            HashDomain.INNER_NODE.hashEach(width(level - 1) / 2, levels[level - 1], 0, PAIR_BYTES, levels[level], 0);
-            raiseLoneNode(level);
-        }
     }
 
     Hash root() {
@@ -63,10 +84,13 @@ final class FlatMerkleTree {
         return Arrays.copyOf(levels[Math.min(level, levels.length - 1)], width(level) * Hash.BYTES);
     }
 
-    private void raiseLoneNode(int level) {
-        if (level > 0 && width(level - 1) % 2 == 1) {
-            int last = width(level) - 1;
-            System.arraycopy(levels[level - 1], last * PAIR_BYTES, levels[level], last * Hash.BYTES, Hash.BYTES);
+    private void hashNodes(int level, int first, int end) {
+        int paired = Math.min(end, width(level - 1) / 2);
+        HashDomain.INNER_NODE.hashEach(
+                paired - first, levels[level - 1], first * PAIR_BYTES, PAIR_BYTES, levels[level], first * Hash.BYTES);
+        if (paired < end) {
+            // A lone node moves up unchanged.
+            System.arraycopy(levels[level - 1], paired * PAIR_BYTES, levels[level], paired * Hash.BYTES, Hash.BYTES);
         }
     }
 

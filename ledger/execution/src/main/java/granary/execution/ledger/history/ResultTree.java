@@ -1,6 +1,7 @@
 package granary.execution.ledger.history;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.port.Parallel;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Result;
 
@@ -10,10 +11,12 @@ public final class ResultTree {
     private final FlatMerkleTree tree;
 
     public ResultTree(PackedResults results) {
+        this(results, Parallel.SERIAL);
+    }
+
+    public ResultTree(PackedResults results, Parallel parallel) {
         this.results = results;
-        tree = new FlatMerkleTree(results.count());
-        tree.setLeaves(0, results.bytes().array(), Result.BYTES);
-        tree.rehashAll();
+        tree = FlatMerkleTree.ofValues(results.bytes().array(), Result.BYTES, parallel);
     }
 
     public PackedResults packed() {

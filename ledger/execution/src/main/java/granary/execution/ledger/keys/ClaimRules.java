@@ -5,11 +5,13 @@ import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.keys.log.PackedUses;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Outcome;
@@ -21,7 +23,11 @@ import java.util.function.Supplier;
 
 /** Applies the claims of one block, and collects what they append to the key logs. */
 public final class ClaimRules {
-    private record Appended(RecordKey.OfKeyLog log, LayoutWriter uses) {}
+    private record Appended(RecordKey.OfKeyLog log, MerkleFrontier before, LayoutWriter uses) {
+        KeyLogGrowth hash() {
+            return KeyLogGrowth.of(log, before, new PackedUses(Bytes.wrap(uses.toArray())));
+        }
+    }
 
     private final BlockHeader header;
     private final WorkingState state;
@@ -88,20 +94,19 @@ public final class ClaimRules {
     }
 
     /** Ends the block, and files the new head of each log that has grown. */
-    public List<KeyLogGrowth> close() {
-        var grown = new ArrayList<KeyLogGrowth>(appendedByLog.size());
-        for (Appended appended : appendedByLog.values()) {
-            var growth = KeyLogGrowth.of(
-                    appended.log,
-                    KeyLogHead.frontierIn(state.get(appended.log)),
-                    new PackedUses(Bytes.wrap(appended.uses.toArray())));
+    public List<KeyLogGrowth> close(Parallel parallel) {
+        List<Appended> appended = List.copyOf(appendedByLog.values());
+        var grown = new KeyLogGrowth[appended.size()];
+        parallel.forEach(grown.length, log -> grown[log] = appended.get(log).hash());
+        for (KeyLogGrowth growth : grown) {
             state.put(growth.head());
-            grown.add(growth);
         }
-        return List.copyOf(grown);
+        return List.of(grown);
     }
 
     private LayoutWriter usesOf(RecordKey.OfKeyLog log) {
-        return appendedByLog.computeIfAbsent(log.number(), _ -> new Appended(log, new LayoutWriter())).uses;
+        return appendedByLog.computeIfAbsent(
+                        log.number(), _ -> new Appended(log, KeyLogHead.frontierIn(state.get(log)), new LayoutWriter()))
+                .uses;
     }
 }

@@ -8,6 +8,7 @@ import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RegisterLeaf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -55,10 +56,30 @@ public record LeafPatches(Bytes packed) {
 
         /** Leaves the builder empty, to be used again. */
         LeafPatches build() {
-            var out = ByteBuffer.allocate(Integer.BYTES + items.position() + tailBytes);
-            out.putInt(items.position() / ITEM_BYTES).put(items.flip()).put(tails, 0, tailBytes);
-            items.clear();
-            tailBytes = 0;
+            return join(List.of(this));
+        }
+
+        /** Builds one list from builders whose slots rise from each to the next, and leaves them empty. */
+        static LeafPatches join(List<Builder> parts) {
+            int itemBytes = 0;
+            int allTailBytes = 0;
+            for (Builder part : parts) {
+                itemBytes += part.items.position();
+                allTailBytes += part.tailBytes;
+            }
+            var out = ByteBuffer.allocate(Integer.BYTES + itemBytes + allTailBytes)
+                    .putInt(itemBytes / ITEM_BYTES);
+            int tailsBefore = 0;
+            for (Builder part : parts) {
+                int firstEnd = out.position() + ITEM_BYTES - Integer.BYTES;
+                out.put(part.items.flip()).put(Integer.BYTES + itemBytes + tailsBefore, part.tails, 0, part.tailBytes);
+                for (int end = firstEnd; tailsBefore > 0 && end < out.position(); end += ITEM_BYTES) {
+                    out.putInt(end, out.getInt(end) + tailsBefore);
+                }
+                tailsBefore += part.tailBytes;
+                part.items.clear();
+                part.tailBytes = 0;
+            }
             return new LeafPatches(Bytes.wrap(out.array()));
         }
     }

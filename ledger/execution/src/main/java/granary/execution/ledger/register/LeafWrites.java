@@ -3,11 +3,10 @@ package granary.execution.ledger.register;
 import granary.protocol.crypto.Hash;
 import java.util.Arrays;
 
-/** Writes a block's changes to the leaves, and remembers what it overwrote. Its buffers serve block after block. */
+/** Writes a block's changes to one range of the leaves, and remembers what it overwrote. Its buffers serve block after block. */
 final class LeafWrites {
-    /** The changed slots in rising order, with their leaves' hashes, and the patches that redo and undo the writes. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Summary(int[] slots, byte[] hashes, LeafPatches redo, LeafPatches undo) {}
+
+    private static final int FETCHED_AT_ONCE = 64;
 
     private final LeafStore leaves;
     private final LeafCopies before = new LeafCopies();
@@ -18,6 +17,10 @@ final class LeafWrites {
     /** Each write's slot and then its number, so that sorting keeps the writes to one slot in their order. */
     private long[] order = {};
 
+    /** This field is never read. It keeps the compiler from leaving out the prefetching. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
+
     LeafWrites(LeafStore leaves) {
         this.leaves = leaves;
     }
@@ -26,13 +29,31 @@ final class LeafWrites {
         write(slot, 0, leaf, 0, leaf.length);
     }
 
+    /** A block's leaves do not all fit in the processor's cache, so they are prefetched again, some at a time. */
+    void writeTails(AccountTails tails, int from, int until) {
+        for (int first = from; first < until; first += FETCHED_AT_ONCE) {
+            int end = Math.min(until, first + FETCHED_AT_ONCE);
+            int sum = 0;
+            for (int i = first; i < end; i++) {
+                sum += leaves.length(tails.slot(i));
+            }
+            for (int i = first; i < end; i++) {
+                sum += leaves.touch(tails.slot(i));
+            }
+            prefetched += sum;
+            for (int i = first; i < end; i++) {
+                tails.write(i, this);
+            }
+        }
+    }
+
     /** Overwrites the last bytes of a leaf. */
     void writeEnd(int slot, byte[] source, int offset, int length) {
         write(slot, leaves.length(slot) - length, source, offset, length);
     }
 
-    /** Ends the block. */
-    Summary summarise() {
+    /** Ends the block, adds its patches to {@link #redo} and {@link #undo}, and hashes the changed leaves among the first so many. */
+    ChangedNodes summarise(int size) {
         int count = after.count();
         Arrays.sort(order, 0, count);
         byte[] byWrite = after.hashes();
@@ -44,12 +65,22 @@ final class LeafWrites {
                 last++;
             }
             addPatches(slotOf(first), (int) order[first], (int) order[last]);
-            HashCopier.copyHash(byWrite, (int) order[last] * Hash.BYTES, hashes, distinct * Hash.BYTES);
-            slots[distinct++] = slotOf(first);
+            if (slotOf(first) < size) {
+                HashCopier.copyHash(byWrite, (int) order[last] * Hash.BYTES, hashes, distinct * Hash.BYTES);
+                slots[distinct++] = slotOf(first);
+            }
         }
         before.clear();
         after.clear();
-        return new Summary(Arrays.copyOf(slots, distinct), hashes, redo.build(), undo.build());
+        return new ChangedNodes(Arrays.copyOf(slots, distinct), hashes);
+    }
+
+    LeafPatches.Builder redo() {
+        return redo;
+    }
+
+    LeafPatches.Builder undo() {
+        return undo;
     }
 
     /** The memory that the copies of the leaves have grown to. The other buffers grow with them. */

@@ -7,6 +7,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
@@ -36,11 +37,6 @@ public final class Register {
     /** Leaves are hashed this many at a time when a register is loaded. */
     private static final int LOADED_AT_ONCE = 1 << 16;
 
-    private static final int FETCHED_AT_ONCE = 64;
-
-    /** Buffers that an unusual block has made larger than this are not kept for the next. */
-    private static final int MOST_KEPT_BYTES = 8 << 20;
-
     /** The new content of a leaf whose key stays the same. */
     public record Replacement(int slot, RegisterLeaf leaf) {}
 
@@ -50,7 +46,7 @@ public final class Register {
     private final AccountSlots accountSlots;
     private final KeyedHash keyedHash;
 
-    private LeafWrites writes;
+    private final SplitWrites writes;
     private int size;
 
     /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
@@ -68,7 +64,7 @@ public final class Register {
         this.size = size;
         this.keyedHash = keyedHash;
         accountSlots = new AccountSlots(leaves, keyedHash);
-        writes = new LeafWrites(leaves);
+        writes = new SplitWrites(leaves);
         var copies = new LeafCopies();
         for (int first = 0; first < size; first += LOADED_AT_ONCE) {
             int end = Math.min(size, first + LOADED_AT_ONCE);
@@ -77,7 +73,7 @@ public final class Register {
                 addToIndexes(keyAt(slot), slot);
                 copies.add(leaves, slot);
             }
-            tree.update(end, slots, copies.hashes());
+            tree.update(end, List.of(new ChangedNodes(slots, copies.hashes())), Parallel.SERIAL);
             copies.clear();
         }
     }
@@ -246,13 +242,23 @@ public final class Register {
      */
     public RegisterChange update(
             AccountTails tails, List<Replacement> replaced, List<RecordKey> removed, List<RegisterRecord> added) {
+        return update(tails, replaced, removed, added, Parallel.SERIAL);
+    }
+
+    /** Ends a block in the same way, on several cores if it is large. */
+    public RegisterChange update(
+            AccountTails tails,
+            List<Replacement> replaced,
+            List<RecordKey> removed,
+            List<RegisterRecord> added,
+            Parallel parallel) {
         int before = size;
         if (tails.count() == 0 && replaced.isEmpty() && removed.isEmpty() && added.isEmpty()) {
             return new RegisterChange(
                     LeafPatches.NONE, new BlockUndo(before, LeafPatches.NONE, Bytes.EMPTY), ReplacedNodes.NONE);
         }
         Bytes pageRoots = Bytes.wrap(tree.copyOfLevel(LeafRange.MAX_LEVEL));
-        writeTails(tails);
+        writes.begin(tails, parallel);
         replaced.forEach(replacement -> writes.write(replacement.slot, replacement.leaf.encode()));
         removed.stream().sorted().forEach(this::remove);
         added.stream().sorted(Comparator.comparing(RegisterRecord::key)).forEach(this::add);
@@ -260,16 +266,11 @@ public final class Register {
             // The nodes over the last leaf have lost neighbours.
             writes.write(size - 1, leaves.copy(size - 1));
         }
-        LeafWrites.Summary summary = writes.summarise();
-        if (writes.bufferBytes() > MOST_KEPT_BYTES) {
-            writes = new LeafWrites(leaves);
-        }
-        int beyond = Arrays.binarySearch(summary.slots(), size);
-        int[] changed = Arrays.copyOf(summary.slots(), beyond < 0 ? -1 - beyond : beyond);
+        SplitWrites.Summary summary = writes.end(size, parallel);
         return new RegisterChange(
                 summary.redo(),
                 new BlockUndo(before, summary.undo(), pageRoots),
-                tree.update(size, changed, summary.hashes()));
+                tree.update(size, summary.ranges(), parallel));
     }
 
     static List<RegisterLeaf> decode(byte[][] leaves, int count) {
@@ -277,20 +278,6 @@ public final class Register {
                 .limit(count)
                 .map(leaf -> LayoutReader.decode(leaf, RegisterLeaf::read))
                 .toList();
-    }
-
-    /** A block's leaves do not all fit in the processor's cache, so they are prefetched again, some at a time. */
-    private void writeTails(AccountTails tails) {
-        tails.sortBySlot();
-        for (int first = 0; first < tails.count(); first += FETCHED_AT_ONCE) {
-            int end = Math.min(tails.count(), first + FETCHED_AT_ONCE);
-            for (int i = first; i < end; i++) {
-                prefetched += leaves.touch(tails.slot(i));
-            }
-            for (int i = first; i < end; i++) {
-                tails.write(i, writes);
-            }
-        }
     }
 
     private void addToIndexes(RecordKey key, int slot) {

@@ -3,6 +3,7 @@ package granary.execution.ledger.register;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.LeafRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ final class RegisterTree {
     private static final int PAIR_BYTES = 2 * Hash.BYTES;
 
     private final List<byte[][]> levels = new ArrayList<>();
-    private final byte[] pairs = new byte[CHUNK * PAIR_BYTES];
+
     private int leaves;
 
     /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
@@ -42,34 +43,50 @@ final class RegisterTree {
     /**
      * Stores the hashes of the changed leaves, and hashes each node above them once.
      *
-     * @param changed the changed slots, in rising order. If the count changes, they include all new leaves, and the
-     *     last
-     * @param hashes those of the changed leaves, back to back. Each level's new hashes overwrite them in turn
+     * @param ranges the changed leaves, in rising ranges that share no page. If the count changes, they include all new leaves, and
+     *     the last. Their hashes are overwritten
      */
-    ReplacedNodes update(int count, int[] changed, byte[] hashes) {
+    ReplacedNodes update(int count, List<ChangedNodes> ranges, Parallel parallel) {
         grow(count);
-        var earlier = new ArrayList<ReplacedNodes.Level>();
-        int[] nodes = changed;
-        for (int level = 0; level <= heightOf(count); level++) {
+        int aboveRoot = heightOf(count) + 1;
+        int shared = Math.min(LeafRange.MAX_LEVEL, aboveRoot);
+        var earlier = new ArrayList<ReplacedNodes.Part>();
+        ranges.forEach(_ -> earlier.add(new ReplacedNodes.Part(0, new ArrayList<>())));
+        earlier.add(new ReplacedNodes.Part(shared, new ArrayList<>()));
+        var pageRoots = new ChangedNodes[ranges.size()];
+        parallel.forEach(
+                ranges.size(), range -> pageRoots[range] = raise(ranges.get(range), shared, earlier.get(range)));
+        var _ = raise(ChangedNodes.join(List.of(pageRoots)), aboveRoot, earlier.getLast());
+        return new ReplacedNodes(earlier);
+    }
+
+    /** Stores these nodes and those above them that lie below a level, and returns the new nodes of that level. */
+    private ChangedNodes raise(ChangedNodes changed, int untilLevel, ReplacedNodes.Part earlier) {
+        var pairs = new byte[CHUNK * PAIR_BYTES];
+        int[] nodes = changed.indexes();
+        byte[] hashes = changed.hashes();
+        int touched = 0;
+        for (int level = earlier.firstLevel(); level < untilLevel && nodes.length > 0; level++) {
             byte[][] segments = levels.get(level);
             int[] parents = parentsOf(nodes);
             var before = new byte[nodes.length * Hash.BYTES];
             for (int from = 0, stored = 0; from < parents.length; from += CHUNK) {
                 int some = Math.min(CHUNK, parents.length - from);
-                prefetch(segments, parents, from, some);
+                touched += prefetch(segments, parents, from, some);
                 stored = store(segments, nodes, stored, 2 * parents[from + some - 1] + 1, hashes, before);
-                gatherChildren(segments, parents, from, some);
+                gatherChildren(segments, parents, from, some, pairs);
                 HashDomain.INNER_NODE.hashEach(some, pairs, 0, PAIR_BYTES, hashes, from * Hash.BYTES);
             }
             int last = nodes[nodes.length - 1];
-            if (last % 2 == 0 && last == width(count, level) - 1) {
+            if (last % 2 == 0 && last == width(leaves, level) - 1) {
                 // A lone node moves up unchanged. This overwrites what was hashed from it and whatever lay beside it.
                 node(level, last).copyTo(hashes, (parents.length - 1) * Hash.BYTES);
             }
-            earlier.add(new ReplacedNodes.Level(nodes, before));
+            earlier.levels().add(new ChangedNodes(nodes, before));
             nodes = parents;
         }
-        return new ReplacedNodes(earlier);
+        prefetched = touched;
+        return new ChangedNodes(nodes, hashes);
     }
 
     /**
@@ -136,14 +153,14 @@ final class RegisterTree {
         return Hash.at(segmentOf(levels.get(level), index), offsetOf(index));
     }
 
-    private void prefetch(byte[][] segments, int[] parents, int from, int count) {
+    private static int prefetch(byte[][] segments, int[] parents, int from, int count) {
         int sum = 0;
         for (int i = from; i < from + count; i++) {
             int left = 2 * parents[i];
             byte[] segment = segmentOf(segments, left);
             sum += segment[offsetOf(left)] + segment[offsetOf(left) + PAIR_BYTES - 1];
         }
-        prefetched += sum;
+        return sum;
     }
 
     /** Saves and replaces the changed nodes from one of them on, up to that index. Returns how many are done then. */
@@ -157,7 +174,7 @@ final class RegisterTree {
         return i;
     }
 
-    private void gatherChildren(byte[][] segments, int[] parents, int from, int count) {
+    private static void gatherChildren(byte[][] segments, int[] parents, int from, int count, byte[] pairs) {
         for (int i = 0; i < count; i++) {
             int left = 2 * parents[from + i];
             System.arraycopy(segmentOf(segments, left), offsetOf(left), pairs, i * PAIR_BYTES, PAIR_BYTES);

@@ -1,7 +1,6 @@
 package granary.execution.ledger.register;
 
 import granary.protocol.crypto.Hash;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,30 +8,26 @@ import org.jspecify.annotations.Nullable;
 public final class ReplacedNodes {
     static final ReplacedNodes NONE = new ReplacedNodes(List.of());
 
-    /** The indexes rise, and the hashes lie back to back in the same order. */
-    static final class Level {
-        private final int[] indexes;
-        private final byte[] hashes;
+    /** What one part of the update replaced, at each level from one on. */
+    record Part(int firstLevel, List<ChangedNodes> levels) {}
 
-        Level(int[] indexes, byte[] hashes) {
-            this.indexes = indexes;
-            this.hashes = hashes;
-        }
-    }
+    private final List<Part> parts;
 
-    private final List<Level> levels;
-
-    ReplacedNodes(List<Level> levels) {
-        this.levels = levels;
+    ReplacedNodes(List<Part> parts) {
+        this.parts = parts;
     }
 
     /** Returns the node's earlier hash, or null if the update did not change it. */
     @Nullable
     Hash find(int level, int index) {
-        if (level >= levels.size()) {
-            return null;
+        for (Part part : parts) {
+            int own = level - part.firstLevel;
+            Hash found =
+                    own >= 0 && own < part.levels.size() ? part.levels.get(own).find(index) : null;
+            if (found != null) {
+                return found;
+            }
         }
-        int item = Arrays.binarySearch(levels.get(level).indexes, index);
-        return item < 0 ? null : Hash.at(levels.get(level).hashes, item * Hash.BYTES);
+        return null;
     }
 }

@@ -5,6 +5,7 @@ import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
+import granary.protocol.port.Parallel;
 import granary.protocol.state.Entry;
 import granary.protocol.transaction.TransactionKey;
 import java.nio.ByteBuffer;
@@ -91,11 +92,11 @@ final class EntryLog {
     }
 
     /** Ends a block, and starts afresh. */
-    EntryTree end() {
+    EntryTree end(Parallel parallel) {
         byte[] bytes = Arrays.copyOf(entries.array(), entries.position());
         int[] bounds = Arrays.copyOf(starts, count + 1);
-        byte[] hashes = EntryChains.hash(bytes, bounds, earlier);
-        var tree = new EntryTree(new PackedEntries(Bytes.wrap(bytes), bounds), hashes);
+        byte[] hashes = EntryChains.hash(bytes, bounds, earlier, parallel);
+        var tree = new EntryTree(new PackedEntries(Bytes.wrap(bytes), bounds), hashes, parallel);
         entries.clear();
         count = 0;
         if (earlier.length > MOST_KEPT) {

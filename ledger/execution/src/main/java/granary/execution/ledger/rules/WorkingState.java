@@ -9,6 +9,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Terms;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
@@ -66,6 +67,7 @@ public final class WorkingState {
     private final long[] filedEntries;
 
     private WorkingAccounts accounts;
+    private AccountTails tails = new AccountTails(0);
 
     public WorkingState(Epoch epoch, Register register) {
         newest = epoch;
@@ -160,13 +162,24 @@ public final class WorkingState {
         before.restore();
     }
 
-    /** Hashes the block's entries, once it has made them all. The register stays as it is. */
-    public EntryTree endEntries() {
-        return entries.end();
+    /** Hashes the block's entries, once it has made them all, and gives each account its new head. The register stays as it is. */
+    public EntryTree endEntries(Parallel parallel) {
+        EntryTree tree = entries.end(parallel);
+        tails = new AccountTails(accounts.all().size());
+        for (WorkingAccount account : accounts.all()) {
+            if (account.hasNewTerms()) {
+                change(load(new RecordKey.OfAccount(account.number())), recordOf(account, tree));
+            } else if (account.latestEntry() != EntryLog.NONE) {
+                tails.add(account.slot(), account.balance(), account.held(), tree.hash(account.latestEntry()));
+            }
+        }
+        tails.sortBySlot();
+        accounts = new WorkingAccounts(register, accounts.all().size());
+        return tree;
     }
 
-    /** Writes the block's changes to the register, given what {@link #endEntries} returned. */
-    public RegisterChange close(EntryTree tree) {
+    /** Writes the block's changes to the register, after {@link #endEntries}. */
+    public RegisterChange close(Parallel parallel) {
         holds.dropSurplus(epoch.capacity(), hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
         for (int member = 0; member < epoch.members().size(); member++) {
             if (entries.nextSequence(member) != filedEntries[member]) {
@@ -174,8 +187,8 @@ public final class WorkingState {
                 put(book(member).withEntries(filedEntries[member]));
             }
         }
-        RegisterChange change = file(tree);
-        accounts = new WorkingAccounts(register, accounts.all().size());
+        RegisterChange change = file(parallel);
+        tails = new AccountTails(0);
         others.clear();
         changed.clear();
         return change;
@@ -188,18 +201,10 @@ public final class WorkingState {
                 : Objects.requireNonNull(account(number)).member();
     }
 
-    private RegisterChange file(EntryTree tree) {
+    private RegisterChange file(Parallel parallel) {
         var replaced = new ArrayList<Register.Replacement>(changed.size());
         var removed = new ArrayList<RecordKey>();
         var added = new ArrayList<RegisterRecord>();
-        var tails = new AccountTails(accounts.all().size());
-        for (WorkingAccount account : accounts.all()) {
-            if (account.hasNewTerms()) {
-                change(load(new RecordKey.OfAccount(account.number())), recordOf(account, tree));
-            } else if (account.latestEntry() != EntryLog.NONE) {
-                tails.add(account.slot(), account.balance(), account.held(), tree.hash(account.latestEntry()));
-            }
-        }
         for (Cell cell : changed) {
             RegisterRecord record = cell.record;
             if (record != null && cell.filed != null) {
@@ -210,7 +215,7 @@ public final class WorkingState {
                 removed.add(cell.filed.record().key());
             }
         }
-        return register.update(tails, replaced, removed, added);
+        return register.update(tails, replaced, removed, added, parallel);
     }
 
     private static Account recordOf(WorkingAccount account, EntryTree tree) {

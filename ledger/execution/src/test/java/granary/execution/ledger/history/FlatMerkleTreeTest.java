@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerkleTree;
+import granary.protocol.port.Parallel;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -17,9 +18,7 @@ class FlatMerkleTreeTest {
         for (int size = 0; size <= 600; size++) {
             var values = new byte[size];
             random.nextBytes(values);
-            var flat = new FlatMerkleTree(size);
-            flat.setLeaves(0, values, 1);
-            flat.rehashAll();
+            var flat = FlatMerkleTree.ofValues(values, 1, Parallel.SERIAL);
             var plain = new MerkleTree(IntStream.range(0, size)
                     .mapToObj(leaf -> HashDomain.LEAF.hash(values, leaf, 1))
                     .toList());

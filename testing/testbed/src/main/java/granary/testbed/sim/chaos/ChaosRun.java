@@ -55,7 +55,7 @@ public final class ChaosRun {
             ExecutionTuning.STANDARD,
             ExecutionTuning.SIMULATION,
             new ExecutionTuning(
-                    3, 2, 8, new Checkpointer.Period(2, 10), new StateSyncClient.Limits(6, 2_000), IndexMode.KEEP, 3));
+                    2, 8, new Checkpointer.Period(2, 10), new StateSyncClient.Limits(6, 2_000), IndexMode.KEEP, 3));
 
     private final long seed;
     private final SizeDistribution sizes;
