@@ -113,8 +113,6 @@ record OutcomeLookupTask(
             throw new UnreadableDataException("the results of height " + height + " do not match their root");
         }
         MerklePath path = sealed.head().history().path(height, blocks::subtree);
-        return new ClientMessage.BlockResults(
-                new ProvenBlock(record, path),
-                positions.stream().map(tree::prove).toList());
+        return new ClientMessage.BlockResults(new ProvenBlock(record, path), tree.proveEach(positions));
     }
 }

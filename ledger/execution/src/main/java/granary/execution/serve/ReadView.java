@@ -131,8 +131,6 @@ final class ReadView {
                                 : requireNonNull(recent.get(subtree.lastHeight()))
                                         .completed
                                         .get(subtree.level()));
-        return new ClientMessage.BlockResults(
-                new ProvenBlock(block.record, path),
-                positions.stream().map(block.tree::prove).toList());
+        return new ClientMessage.BlockResults(new ProvenBlock(block.record, path), block.tree.proveEach(positions));
     }
 }

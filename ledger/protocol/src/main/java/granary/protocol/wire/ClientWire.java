@@ -35,7 +35,6 @@ import granary.protocol.register.RecordProof;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.ProvenBlock;
-import granary.protocol.state.ProvenResult;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Seal;
@@ -196,13 +195,12 @@ final class ClientWire {
     private static Client.BlockResults encodeBlock(BlockResults block) {
         return Client.BlockResults.newBuilder()
                 .setBlock(pack(block.block()))
-                .addAllResults(packAll(block.results()))
+                .addAllResults(SharedPaths.pack(block.results()))
                 .build();
     }
 
     private static BlockResults decodeBlock(Client.BlockResults in) {
-        return new BlockResults(
-                unpack(in.getBlock(), ProvenBlock::read), unpackAll(in.getResultsList(), ProvenResult::read));
+        return new BlockResults(unpack(in.getBlock(), ProvenBlock::read), SharedPaths.unpack(in.getResultsList()));
     }
 
     private static List<ByteString> bounded(List<ByteString> items) {

@@ -6,6 +6,7 @@ import granary.protocol.crypto.MerklePath;
 import granary.protocol.port.Parallel;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** A Merkle tree of {@link MerkleTree}'s shape with each level in one array, for one block's results or entries. */
 final class FlatMerkleTree {
@@ -77,6 +78,29 @@ final class FlatMerkleTree {
             }
         }
         return new MerklePath(siblings);
+    }
+
+    /** Returns the paths from several leaves. Neighbours' paths share their hashes, which are most of a path's memory. */
+    List<MerklePath> paths(List<Integer> fromLeaves) {
+        var paths = new ArrayList<MerklePath>(fromLeaves.size());
+        var latest = new Hash[levels.length];
+        var siblings = new Hash[levels.length];
+        int before = -1;
+        for (int leaf : fromLeaves) {
+            int count = 0;
+            for (int level = 0; level < levels.length; level++) {
+                int sibling = (leaf >> level) ^ 1;
+                if (sibling < width(level)) {
+                    if (leaf >> level != before >> level) {
+                        latest[level] = Hash.at(levels[level], sibling * Hash.BYTES);
+                    }
+                    siblings[count++] = latest[level];
+                }
+            }
+            paths.add(new MerklePath(List.of(Arrays.copyOf(siblings, count))));
+            before = leaf;
+        }
+        return paths;
     }
 
     /** Copies one level's hashes. Above the root, the root moves up unchanged like any lone node. */

@@ -1,9 +1,12 @@
 package granary.execution.ledger.history;
 
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
 import granary.protocol.port.Parallel;
 import granary.protocol.state.ProvenResult;
 import granary.protocol.state.Result;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The Merkle tree of one block's results. It never changes, so tasks may share it. */
 public final class ResultTree {
@@ -25,6 +28,15 @@ public final class ResultTree {
 
     public Hash root() {
         return tree.root();
+    }
+
+    public List<ProvenResult> proveEach(List<Integer> positions) {
+        List<MerklePath> paths = tree.paths(positions);
+        var proven = new ArrayList<ProvenResult>(positions.size());
+        for (int position : positions) {
+            proven.add(new ProvenResult(results.get(position), position, paths.get(proven.size())));
+        }
+        return proven;
     }
 
     public ProvenResult prove(int position) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.port.Parallel;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -15,7 +16,8 @@ class FlatMerkleTreeTest {
 
     @Test
     void flatTreeHasThePlainShapeAtEverySize() {
-        for (int size = 0; size <= 600; size++) {
+        for (int size : IntStream.concat(IntStream.rangeClosed(0, 600), IntStream.of(2047, 2048, 2049, 4097, 6146))
+                .toArray()) {
             var values = new byte[size];
             random.nextBytes(values);
             var flat = FlatMerkleTree.ofValues(values, 1, Parallel.SERIAL);
@@ -25,6 +27,12 @@ class FlatMerkleTreeTest {
             assertThat(flat.root()).isEqualTo(plain.root());
             IntStream.range(0, size)
                     .forEach(leaf -> assertThat(flat.path(0, leaf)).isEqualTo(plain.path(leaf)));
+            List<Integer> some = IntStream.range(0, size)
+                    .filter(_ -> random.nextBoolean())
+                    .boxed()
+                    .toList();
+            assertThat(flat.paths(some))
+                    .isEqualTo(some.stream().map(plain::path).toList());
         }
     }
 }
