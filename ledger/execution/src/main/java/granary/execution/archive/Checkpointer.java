@@ -11,10 +11,12 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -133,10 +135,24 @@ public final class Checkpointer {
                 .run(
                         () -> {
                             index.put(writes, results);
-                            newDeltas.forEach((key, delta) -> writes.put(key.array(), CheckpointDeltas.encode(delta)));
-                            return writes;
+                            var encoded = new ArrayDeque<Writes>();
+                            newDeltas.forEach((key, delta) ->
+                                    encoded.add(new Writes().put(key.array(), CheckpointDeltas.encode(delta))));
+                            return encoded;
                         },
-                        contents -> afterEntries.accept(() -> commit(checkpoint, contents)));
+                        encoded -> writeAhead(encoded, () -> afterEntries.accept(() -> commit(checkpoint, writes))));
+    }
+
+    /**
+     * Writes the deltas one at a time, so that no block's sync waits behind all of them. Nothing reads them until a
+     * checkpoint names them, and after a crash the next one writes over them.
+     */
+    private void writeAhead(Queue<Writes> encoded, Runnable then) {
+        if (encoded.isEmpty()) {
+            then.run();
+        } else if (!closed) {
+            archive.store(encoded.remove(), () -> writeAhead(encoded, then));
+        }
     }
 
     private void commit(Checkpoint checkpoint, Writes contents) {

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public final class EntryIndex {
 
     /** Execution also waits once this many steps of indexing are queued. */
     private static final int MAX_QUEUED_STEPS = 512;
+
+    /** Each step waits for a task and then for the disk, so one takes up to this many slices, which are about 2 MB. */
+    private static final int SLICES_PER_STEP = 8;
 
     /** An answer to another indexer ends with the slice that takes it past this. */
     private static final int ANSWER_BYTES = 2 << 20;
@@ -99,11 +103,17 @@ public final class EntryIndex {
         queuedEntries += record.entries();
         var ofBlock = new BlockAccounts(record);
         IntStream.range(0, EntrySlice.countIn(record))
-                .forEach(number -> steps.add(done -> host.workers()
-                        .run(() -> StoredSlice.of(record.height(), number, entries), slice -> {
-                            ofBlock.add(slice);
-                            store(List.of(slice), done);
-                        })));
+                .boxed()
+                .gather(Gatherers.windowFixed(SLICES_PER_STEP))
+                .forEach(numbers -> steps.add(done -> host.workers()
+                        .run(
+                                () -> numbers.stream()
+                                        .map(number -> StoredSlice.of(record.height(), number, entries))
+                                        .toList(),
+                                slices -> {
+                                    slices.forEach(ofBlock::add);
+                                    store(slices, done);
+                                })));
         hold(List.of(ofBlock), () -> {
             queuedEntries -= record.entries();
             indexed.run();
