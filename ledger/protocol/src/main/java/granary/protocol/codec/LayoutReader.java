@@ -36,9 +36,13 @@ public final class LayoutReader {
 
     /** Reads one value that must fill the bytes exactly. */
     public static <T> T decode(byte[] bytes, Function<LayoutReader, T> read) {
-        var in = new LayoutReader(bytes);
-        T value = read.apply(in);
-        MalformedException.require(in.remaining() == 0, "bytes are left over");
+        return new LayoutReader(bytes).readWhole(read);
+    }
+
+    /** Reads one value that must fill the remaining bytes exactly. */
+    public <T> T readWhole(Function<LayoutReader, T> read) {
+        T value = read.apply(this);
+        MalformedException.require(remaining() == 0, "bytes are left over");
         return value;
     }
 

@@ -1,7 +1,5 @@
 package granary.protocol.curve;
 
-import java.util.Arrays;
-
 /**
  * Accumulates a sum of scalar products modulo the group's order L = 2^252 + c, in limbs of 28 bits so that 2^252 is a
  * whole limb.
@@ -41,7 +39,7 @@ final class Scalar {
 
     /** Adds a number of at most 128 bits times one of at most 512. */
     void addProduct(long[] small, long[] large) {
-        addProduct(small, large, limbs.length - 1);
+        addProduct(small, large, 0, large.length, limbs.length, limbs.length - 1);
     }
 
     /**
@@ -61,16 +59,17 @@ final class Scalar {
     }
 
     private void fold(int top, int newTop) {
-        long[] high = Arrays.copyOfRange(limbs, LOW_LIMBS, top + 1);
-        Arrays.fill(limbs, LOW_LIMBS, top + 1, 0);
-        addProduct(MINUS_C, high, newTop);
+        addProduct(MINUS_C, limbs, LOW_LIMBS, top + 1, LOW_LIMBS, newTop);
     }
 
     /**
      * Works a column at a time, with the last five limbs of the large number in registers. Loops within loops cost more than
      * their five products. The product must have no column beyond {@code top}.
+     *
+     * @param large has the number from {@code from} to {@code until}. Each limb is read before its place is written, so a fold needs no copy
+     * @param kept how many of this number's own limbs count
      */
-    private void addProduct(long[] small, long[] large, int top) {
+    private void addProduct(long[] small, long[] large, int from, int until, int kept, int top) {
         long s0 = small[0];
         long s1 = small[1];
         long s2 = small[2];
@@ -82,8 +81,9 @@ final class Scalar {
         long x4 = 0;
         long column = 0;
         for (int i = 0; i <= top; i++) {
-            long x0 = i < large.length ? large[i] : 0;
-            column = (column >> LIMB_BITS) + (limbs[i] + s0 * x0 + s1 * x1 + s2 * x2 + s3 * x3 + s4 * x4);
+            long x0 = from + i < until ? large[from + i] : 0;
+            column = (column >> LIMB_BITS)
+                    + ((i < kept ? limbs[i] : 0) + s0 * x0 + s1 * x1 + s2 * x2 + s3 * x3 + s4 * x4);
             limbs[i] = column & LIMB_MASK;
             x4 = x3;
             x3 = x2;

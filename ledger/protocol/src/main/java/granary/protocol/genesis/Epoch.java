@@ -277,7 +277,9 @@ public abstract class Epoch {
     }
 
     private static byte[] bytesToSign(int version, Hash charter, long epoch, Signable statement) {
-        return new LayoutWriter(192)
+        // Each transfer's statement is one hash, and a buffer of its exact size is not copied again.
+        int bytes = 2 + Hash.BYTES + Long.BYTES + (statement instanceof Signable.About ? 1 : 5) * Hash.BYTES;
+        return new LayoutWriter(bytes)
                 .u8(statement.statementKind().tag)
                 .u8(version)
                 .put(charter)
