@@ -25,7 +25,6 @@ public interface Parallel {
     }
 
     /** Returns into how many parts so many leaves are split. */
-    static int partsFor(int leaves, int mostParts) {
-        return leaves < LEAST_SPLIT_LEAVES ? 1 : mostParts;
+    default int partsFor(int leaves, int mostParts) { return forLeaves(leaves).equals(SERIAL) ? 1 : mostParts;
     }
 }

@@ -37,7 +37,7 @@ final class SplitWrites {
     /** Begins a block's writes with its tails. They change no leaf's length, so no range disturbs another. */
     void begin(AccountTails tails, Parallel parallel) {
         tails.sortBySlot();
-        ranges = Parallel.partsFor(tails.count(), MOST_RANGES);
+        ranges = parallel.partsFor(tails.count(), MOST_RANGES);
         for (int range = 1; range < ranges; range++) {
             starts[range] = tails.slot(tails.count() / ranges * range) & -LeafRange.PAGE_SIZE;
         }

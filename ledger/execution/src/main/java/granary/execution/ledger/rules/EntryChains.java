@@ -29,7 +29,7 @@ final class EntryChains {
      */
     static byte[] hash(byte[] entries, int[] starts, int[] earlier, Parallel parallel) {
         int count = starts.length - 1;
-        int parts = Parallel.partsFor(count, PARTS);
+        int parts = parallel.partsFor(count, PARTS);
         var rounds = new int[count];
         var partOf = new byte[count];
         int lastRound = 0;
