@@ -84,6 +84,7 @@ public final class ExecutionNode implements NodeMachine {
     private final LedgerStatus ledgerStatus;
     private final long heapBytes;
     private NodeIdentity identity;
+    private HeapRequirement heap;
 
     /** The replica is null while a ledger is being loaded, and once the node has halted. */
     private @Nullable Replica replica;
@@ -108,6 +109,7 @@ public final class ExecutionNode implements NodeMachine {
         this.heapBytes = heapBytes;
         this.host = host;
         this.opening = opening;
+        heap = HeapRequirement.after(identity.epoch(), identity.epoch().terms(), opening, tuning);
         Verifier verifier = identity.verifier();
         Epoch epoch = identity.epoch();
 
@@ -175,6 +177,7 @@ public final class ExecutionNode implements NodeMachine {
             return;
         }
         evidenceStore.enter(next.verifier());
+        heap = HeapRequirement.after(next.epoch(), next.epoch().terms(), opening, replicaContext.tuning());
         archive.enter(next.epoch());
         reports.enter(next.epoch());
         voidBatches.enter(next.epoch());
@@ -258,6 +261,8 @@ public final class ExecutionNode implements NodeMachine {
         reports.tick(current.height());
         voidBatches.forgetEnded(follower.tip().timeMillis());
         attestor.tick();
+        repair.stopUnless(replayed -> heap.hasRoomToReplay(
+                heapBytes, current.size(), replayed.orElse(current.size().withoutWindows())));
         stateSyncClient.tick();
         withReplica(survivor -> survivor.tick(stateSyncClient.wantsReplayPaused()));
     }

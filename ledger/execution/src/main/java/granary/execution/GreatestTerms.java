@@ -25,6 +25,10 @@ record GreatestTerms(List<Terms> all) {
                         BlockBudget.depthOf(capacity.reservations().get(member)));
     }
 
+    int scaled(int standard) {
+        return (int) most(terms -> terms.capacity().scaled(standard));
+    }
+
     long accounts() {
         return sumOverMembers((capacity, member) -> capacity.limitsOf(member).accounts());
     }

@@ -1,5 +1,6 @@
 package granary.execution;
 
+import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.keys.KeyWindow;
 import granary.protocol.crypto.PublicKey;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param openingBytes the file of founding accounts, which stays in memory since a replay starts from it
  * @param keyBytes the most that the window of payment keys takes
  * @param unwrittenUses the most uses of payment keys that can be waiting for the disk
+ * @param workingBytes the sum of the bounds on queues and caches
  */
 public record HeapRequirement(
         long ids,
@@ -31,13 +33,14 @@ public record HeapRequirement(
         long openingBytes,
         long keyBytes,
         long unwrittenUses,
+        long workingBytes,
         int members,
         int executors) {
     /**
      * The heap that is reserved for each id in the window. The worst case is an id with a high origin, in a table that
-     * has just doubled and whose slots then take twice their size in heap regions.
+     * has just doubled.
      */
-    static final long BYTES_PER_ID = 90;
+    static final long BYTES_PER_ID = 78;
 
     /**
      * The heap that is reserved for each account. The worst case is an account with eight keys and the longest asset
@@ -90,6 +93,18 @@ public record HeapRequirement(
     /** A replay needs this much in place of the fixed bounds, for its blocks, its register's buffers and the accounts that the index buffers. */
     private static final long REPLAY_BYTES = 160L << 20;
 
+    /** Room for a replay raises the required heap no further than this, which a machine of 32 GiB can give. */
+    private static final long REPLAY_CEILING_BYTES = 23L << 30;
+
+    /** What a record takes beside its leaf: its nodes in the tree, and its items in both indexes when those are sparsest. */
+    private static final long BYTES_BESIDE_LEAF = 160;
+
+    /**
+     * The part of the fixed bounds that grows with a capacity above the standard one. In MiB: recent results 48, watches 276, forwarded pieces 80,
+     * batches on their way in 64, the index's queue 60, and the recent uses of keys 8.
+     */
+    private static final long SCALED_BYTES = 536L << 20;
+
     /** This covers the undo records that are being saved for a pinned height, and their copies in the write. */
     private static final long PINNED_RUN_BYTES = 96L << 20;
 
@@ -114,6 +129,7 @@ public record HeapRequirement(
                 epoch.accounts().count() * LEAST_BYTES_PER_OPENING,
                 KeyWindow.mostBytes(timing, most.weightWithin(timing.idWindowMillis())),
                 unindexed,
+                WORKING_BYTES - SCALED_BYTES + ((long) most.scaled((int) (SCALED_BYTES >> 20)) << 20),
                 most.clients(),
                 most.executors());
     }
@@ -146,18 +162,42 @@ public record HeapRequirement(
                 + openingBytes
                 + keyBytes
                 + members * BYTES_PER_MEMBER
-                + WORKING_BYTES
+                + workingBytes
                 + BLOCK_LOG_BYTES;
         return Math.ceilDiv(liveBytes * 5 / 4, 1 << 20);
     }
 
     /**
-     * Returns the whole heap. An executor may have to replay history on a second ledger, for what no peer serves. That takes
-     * everything again but the fixed bounds, the block log, the file of founding accounts, and what is held to serve members.
+     * Returns the heap without which an executor does not start. The live ledger's worst case always fits in it. So does a replay's, unless the
+     * network is very large: there a replay runs only while it {@linkplain #hasRoomToReplay has room}.
      */
     public long mebibytes() {
+        return Math.max(oneLedgerMebibytes(), Math.min(bothLedgersMebibytes(), REPLAY_CEILING_BYTES >> 20));
+    }
+
+    /** Whether that heap holds two ledgers of these sizes, beside the worst case of everything else. */
+    public boolean hasRoomToReplay(long heapBytes, LedgerSize live, LedgerSize replayed) {
+        var rest = new HeapRequirement(0, 0, holds, openingBytes, 0, unwrittenUses, workingBytes, members, executors);
+        long actualMib = rest.bothLedgersMebibytes() + ((bytesOf(live) + bytesOf(replayed)) * 5 / 4 >> 20);
+        return heapBytes >> 20 >= Math.min(actualMib, bothLedgersMebibytes());
+    }
+
+    /** The table of keys has its full size from early on, which is under a twelfth of the most that their window takes. */
+    private long bytesOf(LedgerSize size) {
+        return size.ids() * BYTES_PER_ID
+                + size.keys() * KeyWindow.BYTES_PER_KEY
+                + keyBytes / 12
+                + size.records() * BYTES_BESIDE_LEAF
+                + size.leafBytes();
+    }
+
+    /**
+     * Returns the heap for the worst case of two ledgers. An executor may have to replay history on a second ledger, for what no peer serves. That takes
+     * everything again but the fixed bounds, the block log, the file of founding accounts, and what is held to serve members.
+     */
+    public long bothLedgersMebibytes() {
         long neededOnceBytes =
-                WORKING_BYTES + BLOCK_LOG_BYTES + openingBytes + members * (BYTES_PER_MEMBER - ASSET_BYTES_PER_MEMBER);
+                workingBytes + BLOCK_LOG_BYTES + openingBytes + members * (BYTES_PER_MEMBER - ASSET_BYTES_PER_MEMBER);
         return 2 * oneLedgerMebibytes()
                 - ((neededOnceBytes - REPLAY_BYTES) >> 20) * 5 / 4
                 + pinsMebibytes()
@@ -179,6 +219,7 @@ public record HeapRequirement(
     }
 
     private HeapRequirement withOpening(long bytes) {
-        return new HeapRequirement(ids, accounts, holds, bytes, keyBytes, unwrittenUses, members, executors);
+        return new HeapRequirement(
+                ids, accounts, holds, bytes, keyBytes, unwrittenUses, workingBytes, members, executors);
     }
 }

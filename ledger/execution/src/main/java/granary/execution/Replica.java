@@ -11,6 +11,7 @@ import granary.execution.index.IndexServer;
 import granary.execution.ledger.BlockExecution;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.PackedTransactions;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.ClientRequestHandler;
@@ -112,6 +113,10 @@ final class Replica {
         return ledger.head().height();
     }
 
+    LedgerSize size() {
+        return ledger.size();
+    }
+
     boolean isAtTip() {
         return tipTracker.isAtTip();
     }
@@ -141,7 +146,8 @@ final class Replica {
         host.monitor()
                 .gauge("lag_blocks", Math.max(0, node.chain.follower().tip().height() - height()));
         host.monitor().gauge("head_time_millis", ledger.head().timeMillis());
-        reportWindows();
+        host.monitor().gauge("ids_in_window", ledger.size().ids());
+        host.monitor().gauge("keys_in_window", ledger.size().keys());
         host.monitor().gauge("register_records", ledger.register().size());
         clients.tick();
         indexServer.tick();
@@ -204,19 +210,11 @@ final class Replica {
                         block -> {
                             ledger.setWindowsLent(false);
                             if (!closed) {
-                                reportWindows();
                                 clients.applied();
                                 onApplied(block);
                                 advance();
                             }
                         });
-    }
-
-    private void reportWindows() {
-        if (!ledger.windowsAreLent()) {
-            host.monitor().gauge("ids_in_window", ledger.window().size());
-            host.monitor().gauge("keys_in_window", ledger.keys().size());
-        }
     }
 
     /** Backpressure bounds the work that waits, so the orderers hear of progress without the wait for echoes. */
@@ -241,7 +239,10 @@ final class Replica {
     }
 
     private @Nullable Running begin() {
-        if (paused || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS || checkpointer.isOverdue() || node.index.isBackedUp()) {
+        if (paused
+                || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS
+                || checkpointer.isOverdue()
+                || node.index.isBackedUp(ledger.capacity())) {
             return null;
         }
         BlockHeader next = node.supply.nextHeader();

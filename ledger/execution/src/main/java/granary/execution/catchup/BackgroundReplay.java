@@ -9,6 +9,7 @@ import granary.execution.chain.LogReader;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.history.PackedResults;
 import granary.execution.supply.ExecutionQueue;
 import granary.execution.supply.ReadyBlock;
@@ -62,6 +63,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     /** The ledger is null while a task has it, and for good once the replay is closed or has diverged. */
     private @Nullable Ledger ledger;
 
+    private @Nullable LedgerSize size;
     private Epoch epoch;
     private long height;
     private long allowedThrough;
@@ -88,6 +90,10 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
 
     long height() {
         return height;
+    }
+
+    Optional<LedgerSize> size() {
+        return Optional.ofNullable(size);
     }
 
     /** That height is at or below the checkpoint, so no later gap can begin below it. Zero pauses the replay. */
@@ -123,6 +129,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     private void goOnWith(Ledger idle) {
         if (!closed) {
             ledger = idle;
+            size = idle.size();
             advance();
         }
     }

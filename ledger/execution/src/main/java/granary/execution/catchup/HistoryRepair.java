@@ -4,6 +4,7 @@ import granary.execution.archive.Archive;
 import granary.execution.chain.EchoedChain;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.LedgerSize;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage;
@@ -11,8 +12,10 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.BlockRecord;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,6 +96,18 @@ public final class HistoryRepair {
     /** Returns the height that the replay has reached, if one is running. */
     public OptionalLong replayHeight() {
         return replay == null ? OptionalLong.empty() : OptionalLong.of(replay.height());
+    }
+
+    /** Gives up a replay whose ledger the heap has no room for. What it has stored stays, and the peers are still asked. */
+    public void stopUnless(Predicate<Optional<LedgerSize>> hasRoom) {
+        if (!hasRoom.test(Optional.ofNullable(replay).flatMap(BackgroundReplay::size))) {
+            if (replay != null) {
+                LOG.warn(
+                        "The heap has no room to replay history beyond block {}. Restart this node with more memory.",
+                        replay.height());
+            }
+            stop();
+        }
     }
 
     public void stop() {

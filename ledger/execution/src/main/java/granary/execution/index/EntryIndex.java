@@ -14,6 +14,7 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.history.EntryTree;
 import granary.execution.ledger.history.SealedHead;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.port.Disk;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Pages take their transactions' keys from the archive, so the caller gives the archive a block's results first.
  */
 public final class EntryIndex {
-    /** This is about 60 MB. Execution pauses once the index is this far behind, as it does for the archive. */
+    /** This is about 60 MB, at the standard capacity. Execution pauses once the index is this far behind, as it does for the archive. */
     private static final int MAX_QUEUED_ENTRIES = 1 << 18;
 
     /** Execution also waits once this many steps of indexing are queued. */
@@ -84,8 +85,8 @@ public final class EntryIndex {
         return held;
     }
 
-    public boolean isBackedUp() {
-        return queuedEntries > MAX_QUEUED_ENTRIES || steps.size() > MAX_QUEUED_STEPS;
+    public boolean isBackedUp(Capacity capacity) {
+        return queuedEntries > capacity.scaled(MAX_QUEUED_ENTRIES) || steps.size() > MAX_QUEUED_STEPS;
     }
 
     /** Indexes a block that ran here. Unless the index is off, it calls back once the block is held. */

@@ -14,6 +14,7 @@ import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.OpeningAccounts;
@@ -35,6 +36,7 @@ public final class Ledger {
     private final IdWindow window;
     private final KeyWindow keys;
     private LedgerHead head;
+    private LedgerSize size;
     private boolean windowsAreLent;
     private long forgettableMillis;
 
@@ -48,6 +50,7 @@ public final class Ledger {
         forgettableMillis = head.timeMillis();
         this.window = window;
         this.keys = keys;
+        size = measure();
     }
 
     /**
@@ -123,6 +126,7 @@ public final class Ledger {
                 entries.root());
         HistoryFrontier.Grown history = head.history().append(record);
         head = new LedgerHead(header, summary(register(), history.frontier()), tree.root(), history.frontier());
+        size = measure();
         return new ExecutedBlock(head, record, tree, history.completed(), change, entries, trees.keyLogs());
     }
 
@@ -134,6 +138,16 @@ public final class Ledger {
     /** Returns the register as of the last block that was finished. */
     public Register register() {
         return state.register();
+    }
+
+    /** Returns the size as of the last block that was finished. */
+    public LedgerSize size() {
+        return size;
+    }
+
+    /** Returns the capacity under which the latest block began. */
+    public Capacity capacity() {
+        return state.epoch().capacity();
     }
 
     public IdWindow window() {
@@ -150,6 +164,11 @@ public final class Ledger {
         if (windowsAreLent) {
             throw new IllegalStateException("a task has the windows");
         }
+    }
+
+    private LedgerSize measure() {
+        return new LedgerSize(
+                window.size(), keys.size(), register().size(), register().leafBytes());
     }
 
     private static StateSummary summary(Register register, HistoryFrontier history) {

@@ -36,7 +36,7 @@ final class KeyLogServer {
     private static final long TIMEOUT_MILLIS = 10_000;
 
     /** All members share this rate for pages of key logs from memory. Beyond its share, a member's pages come from the disk. */
-    private static final long RECENT_BYTES_PER_SECOND = 32 << 20;
+    private static final int RECENT_BYTES_PER_SECOND = 32 << 20;
 
     /** The burst that {@link #RECENT_BYTES_PER_SECOND} allows each member. */
     private static final long RECENT_BURST_BYTES = 1 << 20;
@@ -74,11 +74,12 @@ final class KeyLogServer {
         this.archive = archive;
         this.readView = readView;
         this.reads = reads;
-        recentRate = new SharedRate(host.clock(), RECENT_BYTES_PER_SECOND, RECENT_BURST_BYTES);
+        recentRate = new SharedRate(
+                host.clock(), host.membership().epoch().capacity().scaled(RECENT_BYTES_PER_SECOND), RECENT_BURST_BYTES);
     }
 
     void ran(ExecutedBlock block) {
-        recent.add(block.keyLogs());
+        recent.add(block.keyLogs(), readView.ledger().capacity());
     }
 
     void ask(ClientId client, KeyLogRequest request) {

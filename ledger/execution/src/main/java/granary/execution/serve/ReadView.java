@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The view of the ledger from which clients are answered: its state, its latest seal, and its last few blocks. */
 final class ReadView {
-    /** The results that can be proven without the disk. */
+    /** The results that can be proven without the disk, at the standard capacity. */
     private static final int MAX_RECENT_RESULTS = 400_000;
 
     /** Reads are answered under a seal that is up to this many blocks behind the ledger. */
@@ -92,7 +92,8 @@ final class ReadView {
         recent.put(block.height(), new Recent(block.record(), block.tree(), history, block.completed()));
         recentResults += block.record().results();
         history = block.head().history();
-        while (recent.size() > maxRecentBlocks || recentResults > MAX_RECENT_RESULTS) {
+        while (recent.size() > maxRecentBlocks
+                || recentResults > ledger.capacity().scaled(MAX_RECENT_RESULTS)) {
             recentResults -= recent.pollFirstEntry().getValue().record.results();
         }
     }

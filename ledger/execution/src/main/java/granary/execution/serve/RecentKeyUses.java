@@ -3,6 +3,7 @@ package granary.execution.serve;
 import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.PackedUses;
 import granary.protocol.register.KeyLogHead;
@@ -22,7 +23,7 @@ final class RecentKeyUses {
     /** The blocks whose uses of keys can be served without the disk. */
     private static final int MAX_BLOCKS = 32;
 
-    /** The size of the uses of keys that can be served without the disk. */
+    /** The size of the uses of keys that can be served without the disk, at the standard capacity. */
     private static final int MAX_BYTES = 8 << 20;
 
     private final Deque<List<KeyLogGrowth>> blocks = new ArrayDeque<>();
@@ -32,13 +33,13 @@ final class RecentKeyUses {
 
     private int bytes;
 
-    void add(List<KeyLogGrowth> ofBlock) {
+    void add(List<KeyLogGrowth> ofBlock, Capacity capacity) {
         blocks.add(ofBlock);
         for (KeyLogGrowth growth : ofBlock) {
             ofLog(growth.head()).put(growth.first(), growth);
             bytes += growth.uses().bytes().length();
         }
-        while (blocks.size() > MAX_BLOCKS || bytes > MAX_BYTES) {
+        while (blocks.size() > MAX_BLOCKS || bytes > capacity.scaled(MAX_BYTES)) {
             for (KeyLogGrowth growth : blocks.remove()) {
                 ofLog(growth.head()).remove(growth.first());
                 bytes -= growth.uses().bytes().length();

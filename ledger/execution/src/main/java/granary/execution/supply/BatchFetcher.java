@@ -54,7 +54,7 @@ final class BatchFetcher {
         this.listener = listener;
         epoch = verifier.epoch();
         fetcher = new PieceFetcher(verifier, host);
-        forwarded = new ForwardedPieces(verifier.batches().code());
+        forwarded = new ForwardedPieces(verifier.batches().code(), epoch.capacity());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
     }
@@ -63,6 +63,7 @@ final class BatchFetcher {
         epoch = next.epoch();
         fetcher.enter(next);
         prefetch.enter(epoch);
+        forwarded.sizeFor(epoch.capacity());
         checker.enter(next);
     }
 

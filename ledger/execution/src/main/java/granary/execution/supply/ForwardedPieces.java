@@ -3,6 +3,7 @@ package granary.execution.supply;
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Store;
 import java.util.Collections;
@@ -18,10 +19,13 @@ import java.util.TreeMap;
  * own.
  */
 final class ForwardedPieces {
-    /** The unordered pieces that are kept from one storage node. */
+    /** The unordered pieces that are kept from one storage node, at the standard capacity. */
     static final int MAX_PIECES_EACH = 256;
     /** The total size of the unordered pieces that are kept from one storage node. */
     static final int MAX_BYTES_EACH = 1 << 20;
+
+    /** Each further standard capacity adds room for the pieces of batches of this total size. */
+    private static final int FURTHER_BATCH_BYTES = 20 << 20;
 
     /** This is longer than any true Merkle path, and keeps a forged one from taking memory outside the quota. */
     private static final int MAX_PATH_HASHES = 8;
@@ -35,9 +39,18 @@ final class ForwardedPieces {
     private final Map<NodeId, Share> shares = new HashMap<>();
     private final Map<Hash, SortedMap<NodeId, Piece>> byBatch = new HashMap<>();
     private long bytes;
+    private int mostPiecesEach;
+    private int mostBytesEach;
 
-    ForwardedPieces(BatchCode code) {
+    ForwardedPieces(BatchCode code, Capacity capacity) {
         this.code = code;
+        sizeFor(capacity);
+    }
+
+    void sizeFor(Capacity capacity) {
+        mostPiecesEach = capacity.scaled(MAX_PIECES_EACH);
+        mostBytesEach =
+                MAX_BYTES_EACH + (capacity.scaled(FURTHER_BATCH_BYTES) - FURTHER_BATCH_BYTES) / code.piecesNeeded();
     }
 
     /** Keeps the piece if it is this holder's own. Returns whether it was the last that its batch lacked. */
@@ -54,8 +67,8 @@ final class ForwardedPieces {
             return false;
         }
         while (!share.oldestFirst.isEmpty()
-                && (share.oldestFirst.size() >= MAX_PIECES_EACH
-                        || share.bytes + piece.data().length() > MAX_BYTES_EACH)) {
+                && (share.oldestFirst.size() >= mostPiecesEach
+                        || share.bytes + piece.data().length() > mostBytesEach)) {
             drop(holder, share.oldestFirst.firstEntry().getKey());
         }
         share.oldestFirst.put(batch, piece);

@@ -2,6 +2,7 @@ package granary.execution.supply;
 
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
@@ -96,7 +97,7 @@ final class PrefetchBudget {
     /** Returns null if the batch's lane has too little of its budget left. */
     @Nullable
     BatchDelivery admit(Hash batch, BatchHeader header) {
-        int budget = header.disperser() instanceof NodeId ? SHARED_LANE_WEIGHT : LANE_WEIGHT;
+        int budget = epoch.capacity().scaled(header.disperser() instanceof NodeId ? sharedLaneWeight() : LANE_WEIGHT);
         if (laneWeights.getOrDefault(header.disperser(), 0) + header.weight() > budget) {
             return null;
         }
@@ -141,6 +142,13 @@ final class PrefetchBudget {
             release(batch);
             givenUp.accept(batch);
         }
+    }
+
+    /** Fewer dispersers than the standard number carry more each. */
+    private int sharedLaneWeight() {
+        return SHARED_LANE_WEIGHT
+                * Capacity.STANDARD_DISPERSERS
+                / Math.min(Capacity.STANDARD_DISPERSERS, epoch.storage().size());
     }
 
     int weight() {

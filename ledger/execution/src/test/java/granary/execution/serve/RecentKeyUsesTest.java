@@ -6,6 +6,7 @@ import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleFrontier;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
@@ -55,7 +56,7 @@ class RecentKeyUsesTest {
     @Test
     void oldBlocksAreForgotten() {
         KeyLogGrowth old = append(1);
-        IntStream.range(0, 100).forEach(_ -> recent.add(List.of()));
+        IntStream.range(0, 100).forEach(_ -> recent.add(List.of(), Capacity.standard(1, 1)));
         KeyLogGrowth latest = append(1);
 
         assertThat(recent.page(latest.head(), old.first())).isEmpty();
@@ -68,7 +69,7 @@ class RecentKeyUsesTest {
                 frontier,
                 PackedUses.of(Stream.generate(this::anyUse).limit(count).toList()));
         frontier = growth.head().frontier();
-        recent.add(List.of(growth));
+        recent.add(List.of(growth), Capacity.standard(1, 1));
         return growth;
     }
 

@@ -11,6 +11,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Store;
 import java.util.List;
@@ -23,7 +24,7 @@ class ForwardedPiecesTest {
     private static final NodeId FLOODER = NodeId.storage(1);
 
     private final BatchCode code = new BatchCode(new Fixture(List.of(0L)).genesis);
-    private final ForwardedPieces forwarded = new ForwardedPieces(code);
+    private final ForwardedPieces forwarded = new ForwardedPieces(code, Capacity.standard(1, 1));
 
     @Test
     void aFloodOfPiecesPushesOutOnlyItsSendersOwn() {

@@ -25,6 +25,7 @@ public interface Parallel {
     }
 
     /** Returns into how many parts so many leaves are split. */
-    default int partsFor(int leaves, int mostParts) { return forLeaves(leaves).equals(SERIAL) ? 1 : mostParts;
+    default int partsFor(int leaves, int mostParts) {
+        return forLeaves(leaves).equals(SERIAL) ? 1 : mostParts;
     }
 }

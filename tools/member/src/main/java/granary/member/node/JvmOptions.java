@@ -1,10 +1,7 @@
 package granary.member.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import granary.execution.HeapRequirement;
-import granary.protocol.charter.Amendment;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.Terms;
 import granary.protocol.membership.Directory;
 import granary.runtime.NativeLibraries;
 import java.io.IOException;
@@ -72,13 +69,6 @@ public final class JvmOptions {
     private static final List<String> MODEST_INLINING_FLAGS =
             List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=100");
 
-    /**
-     * In an executor, the objects that survive two collections are ids and results, which stay for minutes and should
-     * not be copied again. Regions are large enough for a whole batch to be an ordinary young object.
-     */
-    private static final List<String> EXECUTOR_COLLECTOR_FLAGS =
-            List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1", "-XX:G1HeapRegionSize=8m");
-
     private final List<String> nativeFlags;
     private final Path compilerDirectives;
 
@@ -103,19 +93,16 @@ public final class JvmOptions {
             flags.addAll(FRUGAL_COMPILER_FLAGS);
             flags.add("-XX:CompilerDirectivesFile=" + compilerDirectives);
         }
-        return completed(layer, flags);
+        return completed(flags);
     }
 
     /** Returns options sized for this machine's memory, or its container's. The JVM chooses its own thread counts. */
     public List<String> onOwnMachine(Layer layer, Directory directory) {
-        long machineMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        return completed(layer, ownMemoryFlags(layer, directory, machineMib));
+        return completed(ownMemoryFlags(layer, directory));
     }
 
-    private List<String> completed(Layer layer, List<String> flags) {
-        List<String> collector = layer == Layer.EXECUTION ? EXECUTOR_COLLECTOR_FLAGS : List.of();
-        return Stream.of(COMMON_FLAGS, collector, flags, nativeFlags, extraFlags())
+    private List<String> completed(List<String> flags) {
+        return Stream.of(COMMON_FLAGS, flags, nativeFlags, extraFlags())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -144,60 +131,22 @@ public final class JvmOptions {
                         // Trimming gives back the memory that the compilers used during warm-up.
                         "-XX:TrimNativeHeapInterval=15000",
                         "-XX:MaxDirectMemorySize=256m");
-            case EXECUTION ->
-                List.of(
-                        "-XX:ParallelGCThreads="
-                                + Math.min(4, Runtime.getRuntime().availableProcessors()),
-                        "-XX:ConcGCThreads=1",
-                        // Left to adapt, the collector lets garbage fill the whole heap before it looks at old regions.
-                        "-XX:-G1UseAdaptiveIHOP",
-                        // The collector must not grow the heap for long pauses, which are usual on a busy machine.
-                        "-XX:GCTimeRatio=1",
-                        "-Xmn" + youngMib(directory) + "m",
-                        // Only what is used is resident. A heap that grows moves its young regions to fresh pages
-                        // each time, so it starts at what an honest peak fills.
-                        "-Xms" + Math.min(usualHeapMib(directory), oneLedgerHeapMib(directory)) + "m",
-                        "-Xmx" + mostHeapMib(directory) + "m");
+            case EXECUTION -> executorMemory(directory).onSharedMachine();
         };
     }
 
-    /** An executor's heap is capped by the machine's memory. If that is too little, it says so and does not start. */
-    private static List<String> ownMemoryFlags(Layer layer, Directory directory, long machineMib) {
+    private static List<String> ownMemoryFlags(Layer layer, Directory directory) {
         return switch (layer) {
             case ORDERING, STORAGE ->
                 List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
-            case EXECUTION -> {
-                long heapMib = Math.min(oneLedgerHeapMib(directory), machineMib * 3 / 4);
-                yield List.of(
-                        "-Xmn" + heapMib / 12 + "m",
-                        "-Xms" + heapMib / 2 + "m",
-                        "-Xmx" + Math.min(mostHeapMib(directory), machineMib * 3 / 4) + "m");
-            }
+            case EXECUTION -> executorMemory(directory).onOwnMachine();
         };
     }
 
-    private static long oneLedgerHeapMib(Directory directory) {
-        return HeapRequirement.of(directory.epoch()).oneLedgerMebibytes();
-    }
-
-    /**
-     * Returns the most that an executor may need, while it replays history. Only what is used is resident. A pending
-     * amendment counts, so that a restart makes an executor ready for it.
-     */
-    private static long mostHeapMib(Directory directory) {
-        Terms next = directory
-                .amendment()
-                .map(Amendment::terms)
-                .orElse(directory.epoch().terms());
-        return HeapRequirement.atMost(directory.epoch(), next).mebibytes();
-    }
-
-    private static long youngMib(Directory directory) {
-        return Math.clamp(HeapRequirement.of(directory.epoch()).accounts() / 16_384, 32, 256);
-    }
-
-    private static long usualHeapMib(Directory directory) {
-        return 2000L + HeapRequirement.of(directory.epoch()).accounts() / 8000;
+    private static ExecutorMemory executorMemory(Directory directory) {
+        long machineMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return new ExecutorMemory(directory, machineMib, Runtime.getRuntime().availableProcessors());
     }
 
     private static List<String> extraFlags() {

@@ -12,6 +12,9 @@ final class LongHashTable {
 
     private static final int PAGE_ROWS = 128;
 
+    /** The collector gives a larger array whole regions, which can double what it takes. */
+    private static final int PAGE_SLOTS = 1 << 16;
+
     private final KeyedHash keyedHash;
     private final int keyWords;
     private final int rowWords;
@@ -21,7 +24,9 @@ final class LongHashTable {
      * Each slot is zero, or holds a row's number plus one in its low bits. The bits that are left hold more of the
      * key's hash, so that a search seldom has to look at a row that is not the one it wants.
      */
-    private int[] slots = new int[8];
+    private int[][] slots = new int[1][8];
+
+    private int mask = 7;
 
     private int rows;
 
@@ -37,10 +42,9 @@ final class LongHashTable {
             return ABSENT;
         }
         int hash = (int) keyedHash.of(a, b, c, d);
-        int mask = slots.length - 1;
-        for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
-            int row = (slots[slot] & mask) - 1;
-            if (((slots[slot] ^ hash) & ~mask) == 0 && hasKey(row, a, b, c, d)) {
+        for (int slot = hash & mask; slotAt(slot) != 0; slot = (slot + 1) & mask) {
+            int row = (slotAt(slot) & mask) - 1;
+            if (((slotAt(slot) ^ hash) & ~mask) == 0 && hasKey(row, a, b, c, d)) {
                 return row;
             }
         }
@@ -53,8 +57,9 @@ final class LongHashTable {
             pages.add(new long[PAGE_ROWS * rowWords]);
         }
         System.arraycopy(row, 0, pages.getLast(), rows % PAGE_ROWS * rowWords, rowWords);
-        if (3L * rows >= 2L * slots.length) {
-            slots = new int[2 * slots.length];
+        if (3L * rows >= 2L * (mask + 1)) {
+            mask = 2 * mask + 1;
+            slots = new int[mask / PAGE_SLOTS + 1][Math.min(mask + 1, PAGE_SLOTS)];
             for (int earlier = 0; earlier < rows; earlier++) {
                 point(earlier);
             }
@@ -70,6 +75,10 @@ final class LongHashTable {
         return rows;
     }
 
+    private int slotAt(int slot) {
+        return slots[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
+    }
+
     private boolean hasKey(int row, long a, long b, long c, long d) {
         return word(row, 0) == a && word(row, 1) == b && keyWord(row, 2) == c && keyWord(row, 3) == d;
     }
@@ -80,11 +89,10 @@ final class LongHashTable {
 
     private void point(int row) {
         int hash = (int) keyedHash.of(word(row, 0), word(row, 1), keyWord(row, 2), keyWord(row, 3));
-        int mask = slots.length - 1;
         int slot = hash & mask;
-        while (slots[slot] != 0) {
+        while (slotAt(slot) != 0) {
             slot = (slot + 1) & mask;
         }
-        slots[slot] = (hash & ~mask) | (row + 1);
+        slots[slot / PAGE_SLOTS][slot % PAGE_SLOTS] = (hash & ~mask) | (row + 1);
     }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * sized for the most that the ledger's capacity allows, is never cleaned or rebuilt.
  */
 public final class KeyWindow {
-    private static final int BYTES_PER_KEY = 24;
+    public static final int BYTES_PER_KEY = 24;
     private static final int BYTES_PER_BLOCK = 96;
 
     /** A row is the key's two words, and one that holds its log's number and the distance. */

@@ -26,6 +26,8 @@ public final class LeafStore {
     /** The groups that were never written share {@link #EMPTY_GROUP}. */
     private byte[][] groups = {};
 
+    private long heapBytes;
+
     /**
      * Applies patches to the leaves. A patch that keeps more bytes than its leaf has is skipped, because a later delta
      * will write that leaf whole.
@@ -36,6 +38,10 @@ public final class LeafStore {
                 write(slot, kept, tail, offset, length);
             }
         });
+    }
+
+    long heapBytes() {
+        return heapBytes;
     }
 
     int length(int slot) {
@@ -120,6 +126,7 @@ public final class LeafStore {
             INTS.set(group, later * Integer.BYTES, start(group, later) + growth);
         }
         groups[slot / GROUP_SIZE] = group;
+        heapBytes += group.length - (before == EMPTY_GROUP ? 0 : before.length);
         return group;
     }
 

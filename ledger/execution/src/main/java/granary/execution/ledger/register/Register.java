@@ -119,6 +119,10 @@ public final class Register {
         return size;
     }
 
+    public long leafBytes() {
+        return leaves.heapBytes();
+    }
+
     public Hash root() {
         return tree.root();
     }

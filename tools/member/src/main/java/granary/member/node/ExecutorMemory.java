@@ -1,0 +1,96 @@
+package granary.member.node;
+
+import granary.execution.HeapRequirement;
+import granary.protocol.charter.Amendment;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.membership.Directory;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Chooses the options for an executor's heap and collector. See journal/executor-pipeline.md.
+ *
+ * @param machineMib the memory of the machine, or of its container
+ */
+record ExecutorMemory(Directory directory, long machineMib, int processors) {
+    /** A ledger with so many founding accounts is no trial, so its executors spend memory to save processor time. */
+    private static final int MANY_ACCOUNTS = 1_000_000;
+
+    /** Such a ledger's young generation, at the standard capacity. Most of a block's objects then die before a collection. */
+    private static final int YOUNG_MIB = 512;
+
+    /** What the ids, keys and recent blocks of an honest peak fill at the standard capacity, with the collector's room. */
+    private static final int PEAK_MIB = 1744;
+
+    /** The first touch of memory takes 2.3 s a GiB on a virtual machine, which would otherwise be paid during the first burst. */
+    private static final String TOUCH_AT_START = "-XX:+AlwaysPreTouch";
+
+    List<String> onSharedMachine() {
+        int executors = epoch().execution().size();
+        long youngMib = isLarge() ? epoch().capacity().scaled(YOUNG_MIB) : Math.clamp(accounts() / 16_384, 32, 256);
+        long usualMib = Math.min(youngMib + epoch().capacity().scaled(PEAK_MIB) + accounts() / 8000, oneLedgerMib());
+        var flags = new ArrayList<>(collectorFlags());
+        flags.addAll(List.of(
+                // A collecting thread spins while it waits for one that has no core.
+                "-XX:ParallelGCThreads=" + Math.min(processors, Math.clamp(processors / executors, 2, 6)),
+                "-XX:ConcGCThreads=1",
+                // Left to adapt, the collector lets garbage fill the whole heap before it looks at old regions.
+                "-XX:-G1UseAdaptiveIHOP",
+                // The collector must not grow the heap for long pauses, which are usual on a busy machine.
+                "-XX:GCTimeRatio=1",
+                "-Xmn" + youngMib + "m",
+                // A heap that grows moves its young regions to fresh pages each time, so it starts at what an honest
+                // peak fills.
+                "-Xms" + usualMib + "m",
+                "-Xmx" + most().mebibytes() + "m"));
+        if (isLarge() && executors * usualMib <= machineMib * 2 / 5) {
+            flags.add(TOUCH_AT_START);
+        }
+        return flags;
+    }
+
+    /** The heap is capped by the machine's memory. If that is too little, the executor says so and does not start. */
+    List<String> onOwnMachine() {
+        long heapMib = Math.min(oneLedgerMib(), machineMib * 3 / 4);
+        var flags = new ArrayList<>(collectorFlags());
+        flags.addAll(List.of(
+                "-Xmn" + heapMib / 12 + "m",
+                "-Xms" + heapMib / 2 + "m",
+                "-Xmx" + Math.min(most().bothLedgersMebibytes(), machineMib * 3 / 4) + "m"));
+        if (isLarge()) {
+            flags.add(TOUCH_AT_START);
+        }
+        return flags;
+    }
+
+    /**
+     * The objects that survive two collections are ids and results, which stay for minutes and should not be copied again.
+     * Regions are large enough for a block's entries to be an ordinary young object.
+     */
+    private List<String> collectorFlags() {
+        int regionMib = Math.min(32, Integer.highestOneBit(epoch().capacity().scaled(15)));
+        return List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1", "-XX:G1HeapRegionSize=" + regionMib + "m");
+    }
+
+    private boolean isLarge() {
+        return epoch().accounts().count() >= MANY_ACCOUNTS;
+    }
+
+    private long accounts() {
+        return HeapRequirement.of(epoch()).accounts();
+    }
+
+    private long oneLedgerMib() {
+        return HeapRequirement.of(epoch()).oneLedgerMebibytes();
+    }
+
+    /** A pending amendment counts, so that a restart makes an executor ready for it. */
+    private HeapRequirement most() {
+        return HeapRequirement.atMost(
+                epoch(), directory.amendment().map(Amendment::terms).orElse(epoch().terms()));
+    }
+
+    private Epoch epoch() {
+        return directory.epoch();
+    }
+}
