@@ -99,6 +99,11 @@ public final class ReceiptWatcher {
         }
     }
 
+    /** A later parcel needs no review until it is late. */
+    long newestSavedParcel() {
+        return newestSavedParcel;
+    }
+
     /** Whether an honest executor had an open watch by that time, and so was sending each seal as soon as it could. */
     boolean quorumWatchedAt(List<Parcel> launched, long atMillis) {
         return launched.stream()

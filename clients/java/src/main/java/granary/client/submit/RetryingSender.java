@@ -97,6 +97,7 @@ public final class RetryingSender implements Disperser.Owner {
                 ended = true;
                 parcel.inOwnLane = false;
                 parcel.nextCopyLedgerMillis = nextCopyLedgerMillis;
+                newestWithEndedCopy = Math.max(newestWithEndedCopy, parcel.number);
             }
         }
     }
@@ -119,6 +120,7 @@ public final class RetryingSender implements Disperser.Owner {
     private long freshSealDueMillis = Long.MAX_VALUE;
 
     private boolean congested;
+    private long newestWithEndedCopy;
 
     /** How many more parcels the disperser has been handed than it has reported. */
     private long unreported;
@@ -154,6 +156,13 @@ public final class RetryingSender implements Disperser.Owner {
         return congested;
     }
 
+    /** Whether the link to the disperser is up, and too full to be sure of carrying another parcel. */
+    boolean isShortcutFull() {
+        return shared.isPresent()
+                && peerHealth.isUsable(shared.get())
+                && !host.network().hasRoom(shared.get());
+    }
+
     void send(Parcel parcel) {
         shared.filter(disperser -> (parcel.byShortcut || isSuspended()) && peerHealth.isUsable(disperser))
                 .ifPresentOrElse(disperser -> submit(parcel, disperser), () -> sendInOwnLane(parcel));
@@ -165,6 +174,11 @@ public final class RetryingSender implements Disperser.Owner {
         parcel.nextCopyLedgerMillis = Long.MIN_VALUE;
         sendCopyIfDue(parcel);
         shared.filter(_ -> isSuspended()).ifPresent(disperser -> submit(parcel, disperser));
+    }
+
+    /** No later parcel needs a copy before its deadline. */
+    long newestWithEndedCopy() {
+        return newestWithEndedCopy;
     }
 
     void sendCopyIfDue(Parcel parcel) {

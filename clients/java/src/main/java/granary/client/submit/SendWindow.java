@@ -57,6 +57,10 @@ public final class SendWindow {
         narrowest = Math.clamp(epoch.capacity().reservationOf(member) * beyondDeadlineMillis / 1000, 1, reserved);
     }
 
+    long weight() {
+        return weight;
+    }
+
     long reserved() {
         return reserved;
     }

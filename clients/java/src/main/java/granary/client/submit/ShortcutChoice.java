@@ -213,7 +213,7 @@ final class ShortcutChoice {
                 && (!ownLaneSaves(nowMillis) || nowMillis - parcel.launchedMillis >= TRIAL_INTERVAL_MILLIS);
     }
 
-    private boolean isTrusted(long nowMillis) {
+    boolean isTrusted(long nowMillis) {
         return ledger.height() > stalledHeight
                 && (nowMillis >= returnedMillis || nowMillis - lateMillis >= quietMillis)
                 && nowMillis - Math.max(blamedMillis, falseReportMillis) >= SHORTCUT_RETRY_MILLIS;

@@ -5,6 +5,7 @@ import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OpenOutcomeQueries;
 import granary.client.peer.LedgerClock;
 import granary.client.submit.PendingTransaction.Caller;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage;
@@ -43,6 +44,9 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     /** A parcel waits at least this long, for the rest of the transactions that were signed together with its first. */
     private static final long GATHER_MILLIS = 1;
 
+    /** With more than this in flight, a parcel waits for room on the link to the disperser. Less always fits in a link's queue. */
+    private static final long UNPACED_WEIGHT = 6 * BatchHeader.MAX_WEIGHT;
+
     /** How often deadlines are checked. */
     private static final long REVIEW_MILLIS = 25;
 
@@ -71,6 +75,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private long firstClosesMillis = Long.MAX_VALUE;
     private long sentMillis = LedgerClock.NEVER;
     private boolean lingering;
+    private boolean awaitingRoom;
     private boolean reviewing;
 
     public TransactionOutbox(
@@ -171,8 +176,28 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
                         && !window.isFull()
                         && !(lingering && next.getValue().equals(filling));
                 next = parcels.ceilingEntry(nextToLaunch)) {
+            if (mustAwaitRoom()) {
+                return;
+            }
             launch(next.getValue());
         }
+    }
+
+    /**
+     * A wide window holds more than a link does. If a disperser does not read, what it was sent earlier is late, and the waiting
+     * parcels then go straight to the own lane.
+     */
+    private boolean mustAwaitRoom() {
+        long nowMillis = clock.steadyMillis();
+        boolean full = window.weight() > UNPACED_WEIGHT && shortcut.isTrusted(nowMillis) && sender.isShortcutFull();
+        if (full && !awaitingRoom) {
+            awaitingRoom = true;
+            clock.after(GATHER_MILLIS, () -> {
+                awaitingRoom = false;
+                send();
+            });
+        }
+        return full;
     }
 
     private void launch(Parcel parcel) {
@@ -261,7 +286,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         boolean congested = isCongested();
         sender.setCongested(congested);
         long nowMillis = clock.steadyMillis();
-        List<Parcel> launched = launched();
+        List<Parcel> launched = dueForReview(nowMillis);
         if (executionLags() && receiptWatcher.quorumWatchedAt(launched, ledger.heardMillis())) {
             shortcut.onOverload(ledger.heardMillis());
         }
@@ -273,7 +298,7 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
             if (nowMillis >= parcel.overdueMillis) {
                 parcel.overdueMillis = nowMillis + receiptDeadlineMillis;
                 if (shortcut.onOverdue(parcel, nowMillis)) {
-                    sender.handToDisperser(shortcut.chooseForTrial(launched, nowMillis));
+                    sender.handToDisperser(shortcut.chooseForTrial(launched(), nowMillis));
                 }
                 if (shortcut.isOvertaken(parcel, nowMillis)) {
                     sender.handToDisperser(parcel);
@@ -292,6 +317,15 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         send();
         reviewing = false;
         keepReviewing();
+    }
+
+    /** Parcels leave in order, so those that are late or overtaken come first. The rest, normally all, are not looked at. */
+    private List<Parcel> dueForReview(long nowMillis) {
+        long through = Math.max(receiptWatcher.newestSavedParcel(), sender.newestWithEndedCopy());
+        return parcels.values().stream()
+                .takeWhile(Parcel::isLaunched)
+                .takeWhile(parcel -> parcel.number <= through || parcel.late || nowMillis >= parcel.overdueMillis)
+                .toList();
     }
 
     /** Only execution's lag can hold a member below its reservation. Liars can make receipts late, and so cause a backlog. */

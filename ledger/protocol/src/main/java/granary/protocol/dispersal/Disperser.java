@@ -42,6 +42,12 @@ public final class Disperser {
     /** While the ledger is congested, a batch's pieces are offered again only after so many receipt deadlines. */
     private static final int DEADLINES_IF_CONGESTED = 4;
 
+    /** How soon the disperser looks again at links that had no room. A few pieces of a small committee fill one. */
+    private static final long ROOM_POLL_MILLIS = 4;
+
+    /** A holder whose link has no room for a new piece after so many looks, at doubling intervals, gets it only by an offer or a repair. */
+    private static final int ROOM_POLLS = 4;
+
     /** What the disperser needs to know from the storage node or client that hosts it. */
     public interface Owner {
         boolean mayCut();
@@ -103,6 +109,7 @@ public final class Disperser {
     private final List<NodeId> holders;
     private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
     private boolean coding;
+    private boolean awaitingRoom;
     private boolean ticking;
     private long lastCutTimeMillis;
     private long lastCutMillis;
@@ -196,8 +203,17 @@ public final class Disperser {
                 || (intake.hasChecked()
                         && clock.steadyMillis() >= nextCutMillis
                         && !owner.holdsBack(dispersals.size(), clock.steadyMillis() - lastCutMillis));
-        if (due && !coding && dispersals.size() < maxUnderWay && owner.mayCut() && quorumHasRoom()) {
+        if (!due || coding || dispersals.size() >= maxUnderWay || !owner.mayCut()) {
+            return;
+        }
+        if (quorumHasRoom()) {
             cut();
+        } else if (intake.hasFullBatch() && !awaitingRoom) {
+            awaitingRoom = true;
+            clock.after(ROOM_POLL_MILLIS, () -> {
+                awaitingRoom = false;
+                cutIfDue();
+            });
         }
     }
 
@@ -272,7 +288,17 @@ public final class Disperser {
         dispersals.put(batch, dispersal);
         host.monitor().count("batches_cut", 1);
         host.monitor().count("dispersed_bytes", cut.signed().header().length());
-        holders.forEach(holder -> send(holder, batch, dispersal));
+        sendWhenRoomy(holders, batch, dispersal, ROOM_POLLS);
+    }
+
+    private void sendWhenRoomy(List<NodeId> to, Hash batch, Dispersal dispersal, int polls) {
+        List<NodeId> left =
+                to.stream().filter(holder -> !host.network().hasRoom(holder)).toList();
+        to.forEach(holder -> send(holder, batch, dispersal));
+        if (!left.isEmpty() && polls > 0) {
+            clock.after(
+                    ROOM_POLL_MILLIS << (ROOM_POLLS - polls), () -> sendWhenRoomy(left, batch, dispersal, polls - 1));
+        }
     }
 
     private void send(NodeId holder, Hash batch, Dispersal dispersal) {

@@ -45,6 +45,9 @@ public final class PieceReceiver {
      */
     private static final long SLOW_CHAIN_MILLIS = 8000;
 
+    /** Pieces of this size in all do not wait for the tick, since more could not be forwarded at once. Only a small committee has such large ones. */
+    private static final int MAX_WAITING_BYTES = 960 << 10;
+
     private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
 
     private final NodeIdentity identity;
@@ -57,6 +60,7 @@ public final class PieceReceiver {
     private final List<Arrival> arrivals = new ArrayList<>();
     private final ExpectedLanes expectedLanes = new ExpectedLanes();
     private Clock.Timer deadline = Clock.Timer.NONE;
+    private int waitingBytes;
 
     public PieceReceiver(
             NodeIdentity identity,
@@ -109,9 +113,10 @@ public final class PieceReceiver {
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
+        waitingBytes += store.piece().data().length();
         arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
         long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
-        if (expectedLanes.completes(sender, tick)) {
+        if (expectedLanes.completes(sender, tick) || waitingBytes >= MAX_WAITING_BYTES) {
             deadline.cancel();
             onTick();
         }
@@ -166,6 +171,7 @@ public final class PieceReceiver {
                 .filter(arrival -> pieceStore.isNew(arrival.key()))
                 .toList();
         arrivals.clear();
+        waitingBytes = 0;
         Iterator<Verdict<SignedHeader>> verdicts = identity.verifier()
                 .storage()
                 .headers(fresh.stream()

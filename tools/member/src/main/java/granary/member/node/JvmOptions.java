@@ -107,6 +107,15 @@ public final class JvmOptions {
                 .toList();
     }
 
+    /** The quotas of orderers and storage nodes grow with the capacity. A pending amendment's counts too. */
+    private static String scaledSize(int standardMib, Directory directory) {
+        int next = directory
+                .amendment()
+                .map(pending -> pending.terms().capacity().scaled(standardMib))
+                .orElse(0);
+        return Math.max(next, directory.epoch().capacity().scaled(standardMib)) + "m";
+    }
+
     /** The file is replaced atomically, because another node may be reading it as it starts. */
     private static void writeCompilerDirectives(Path file) throws IOException {
         try (InputStream resource = JvmOptions.class.getResourceAsStream("kernels-only.json")) {
@@ -123,11 +132,11 @@ public final class JvmOptions {
             case ORDERING, STORAGE ->
                 List.of(
                         "-XX:+UseSerialGC",
-                        "-Xms72m",
-                        "-Xmn32m",
+                        "-Xms" + scaledSize(72, directory),
+                        "-Xmn" + scaledSize(32, directory),
                         "-XX:SurvivorRatio=4",
                         // These cover what Byzantine peers can make a node hold: see journal/all-bounds.md.
-                        layer == Layer.ORDERING ? "-Xmx512m" : "-Xmx384m",
+                        "-Xmx" + scaledSize(layer == Layer.ORDERING ? 512 : 384, directory),
                         // Trimming gives back the memory that the compilers used during warm-up.
                         "-XX:TrimNativeHeapInterval=15000",
                         "-XX:MaxDirectMemorySize=256m");
@@ -138,7 +147,12 @@ public final class JvmOptions {
     private static List<String> ownMemoryFlags(Layer layer, Directory directory) {
         return switch (layer) {
             case ORDERING, STORAGE ->
-                List.of("-XX:+UseSerialGC", "-Xms256m", "-Xmn96m", "-Xmx1g", "-XX:MaxDirectMemorySize=256m");
+                List.of(
+                        "-XX:+UseSerialGC",
+                        "-Xms" + scaledSize(256, directory),
+                        "-Xmn" + scaledSize(96, directory),
+                        "-Xmx" + scaledSize(1024, directory),
+                        "-XX:MaxDirectMemorySize=256m");
             case EXECUTION -> executorMemory(directory).onOwnMachine();
         };
     }
