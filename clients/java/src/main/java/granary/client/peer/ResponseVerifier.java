@@ -1,5 +1,6 @@
 package granary.client.peer;
 
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Host;
 import granary.protocol.state.Attestation;
@@ -10,10 +11,13 @@ import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,15 +26,16 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the seals, signatures and Merkle proofs in nodes' replies, on worker threads. One check runs at a time, so
- * no seal is verified twice. Peers take turns, so a Byzantine peer delays an honest reply by only one check.
+ * Verifies the seals, signatures and Merkle proofs in nodes' replies, on worker threads. Peers take turns, so a Byzantine peer
+ * delays an honest reply by only one turn. A turn is one check, so no seal is verified twice, or several large proofs under
+ * seals that are known. Those run side by side, and end together in the order in which they came.
  */
 public final class ResponseVerifier {
     /** The {@link DecodedSize} of the replies that may wait from one peer. Four peers cannot fill the total. */
-    private static final long MAX_BYTES_PER_PEER = 20 << 20;
+    private static final int MAX_BYTES_PER_PEER = 20 << 20;
 
-    /** The heap that all peers' unchecked answers together may hold. */
-    private static final long MAX_BYTES = 100 << 20;
+    /** The heap that all peers' unchecked answers together may hold. Both limits grow with the capacity, as the send window does. */
+    private static final int MAX_BYTES = 100 << 20;
 
     /** The least that a reply counts for. It covers a waiting check itself, and a reply as small as one signature. */
     private static final long BASE_BYTES = 512;
@@ -38,8 +43,15 @@ public final class ResponseVerifier {
     /** The verified seals that are remembered. */
     private static final int SEALS_KEPT = 32;
 
-    /** Starts a check when its turn has come, or returns false if it is no longer wanted. */
-    private record Check(long bytes, BooleanSupplier start) {}
+    /** A proof of this size takes long enough to be worth a thread of its own. */
+    private static final long LARGE_BYTES = 256 << 10;
+
+    /** The large proofs that one turn may check side by side. */
+    private static final int MAX_AT_ONCE = 16;
+
+    /** @param task is called when the turn has come. What it returns runs on a worker, and returns what is then to be done on the client's thread */
+    private record Check(
+            long bytes, BooleanSupplier wanted, BooleanSupplier sharesTurn, Supplier<Supplier<Runnable>> task) {}
 
     private static final class Inbox {
         final Deque<Check> checks = new ArrayDeque<>();
@@ -66,7 +78,7 @@ public final class ResponseVerifier {
 
     /** Queues a check. If the sender has too much queued, it is dropped as if its message had been lost, and this returns false. */
     public <T> boolean run(NodeId sender, long bytes, BooleanSupplier wanted, Supplier<T> task, Consumer<T> done) {
-        return enqueue(sender, new Check(BASE_BYTES + bytes, () -> wanted.getAsBoolean() && start(task, done)));
+        return enqueue(sender, new Check(BASE_BYTES + bytes, wanted, () -> false, () -> then(task, done)));
     }
 
     /**
@@ -85,10 +97,10 @@ public final class ResponseVerifier {
             host.monitor().count("client.seals_of_ended_epochs", 1);
             return;
         }
-        enqueue(sender, new Check(BASE_BYTES + DecodedSize.of(seal) + proofBytes, () -> {
+        BooleanSupplier sharesTurn = () -> proofBytes >= LARGE_BYTES && seals.containsKey(seal.attestation());
+        enqueue(sender, new Check(BASE_BYTES + DecodedSize.of(seal) + proofBytes, wanted, sharesTurn, () -> {
             Verified<Seal> known = seals.get(seal.attestation());
-            return wanted.getAsBoolean()
-                    && start(() -> verify(seal, known, proof), checked -> conclude(sender, checked, done));
+            return then(() -> verify(seal, known, proof), checked -> conclude(sender, checked, done));
         }));
     }
 
@@ -130,8 +142,13 @@ public final class ResponseVerifier {
 
     /** A check of any size may start at once, so that no true reply is too large ever to be checked. */
     private boolean enqueue(NodeId sender, Check check) {
+        Capacity capacity = verifier.epoch().capacity();
         Inbox inbox = turns.getOrDefault(sender, new Inbox());
-        if (!running || check.bytes() <= Math.min(MAX_BYTES_PER_PEER - inbox.bytes, MAX_BYTES - waitingBytes)) {
+        if (!running
+                || check.bytes()
+                        <= Math.min(
+                                capacity.scaled(MAX_BYTES_PER_PEER) - inbox.bytes,
+                                capacity.scaled(MAX_BYTES) - waitingBytes)) {
             waitingBytes += check.bytes();
             inbox.checks.add(check);
             inbox.bytes += check.bytes();
@@ -151,22 +168,48 @@ public final class ResponseVerifier {
                 waitingBytes -= inbox.bytes;
                 continue;
             }
-            Check check = inbox.checks.removeFirst();
-            inbox.bytes -= check.bytes();
-            waitingBytes -= check.bytes();
+            List<Check> taken = takeTurn(inbox);
             if (!inbox.checks.isEmpty()) {
                 turns.put(turn.getKey(), inbox);
             }
-            running = check.start().getAsBoolean();
+            start(taken.stream().filter(check -> check.wanted().getAsBoolean()).toList());
         }
     }
 
-    private <T> boolean start(Supplier<T> task, Consumer<T> done) {
-        host.workers().run(task, result -> {
-            done.accept(result);
-            running = false;
-            startNext();
-        });
-        return true;
+    private List<Check> takeTurn(Inbox inbox) {
+        var taken = new ArrayList<Check>(1);
+        do {
+            Check check = inbox.checks.removeFirst();
+            inbox.bytes -= check.bytes();
+            waitingBytes -= check.bytes();
+            taken.add(check);
+        } while (taken.size() < MAX_AT_ONCE
+                && !inbox.checks.isEmpty()
+                && taken.getLast().sharesTurn().getAsBoolean()
+                && inbox.checks.getFirst().sharesTurn().getAsBoolean());
+        return taken;
+    }
+
+    private void start(List<Check> checks) {
+        var endings = new TreeMap<Integer, Runnable>();
+        running = !checks.isEmpty();
+        for (int index = 0; index < checks.size(); index++) {
+            int place = index;
+            host.workers().run(checks.get(index).task().get(), ending -> {
+                endings.put(place, ending);
+                if (endings.size() == checks.size()) {
+                    endings.values().forEach(Runnable::run);
+                    running = false;
+                    startNext();
+                }
+            });
+        }
+    }
+
+    private static <T> Supplier<Runnable> then(Supplier<T> task, Consumer<T> done) {
+        return () -> {
+            T result = task.get();
+            return () -> done.accept(result);
+        };
     }
 }

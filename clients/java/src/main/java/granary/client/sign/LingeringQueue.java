@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 final class LingeringQueue<T> {
     /** The threads that one queue may use, while it has a full turn for each. */
-    private static final int MAX_THREADS = 4;
+    private static final int MAX_THREADS = Runtime.getRuntime().availableProcessors();
 
     /** A queue that lingers waits at least this long, for the rest of a burst. */
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

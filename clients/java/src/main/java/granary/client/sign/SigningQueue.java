@@ -1,6 +1,7 @@
 package granary.client.sign;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
@@ -12,20 +13,21 @@ import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 
 /**
  * Queues transaction bodies and signs them on a thread pool, several under one signature where the mode allows. It is
- * thread-safe. It uses at most four threads and gives them up often, so many queues can share a pool fairly.
+ * thread-safe. It uses up to a thread for each core, and gives them up often, so many queues can share a pool fairly.
  *
  * <p>Keep the signed transaction, and retry with that: padding is random, so signing again makes another body.
  */
 public final class SigningQueue {
     private static final long LINGER_MILLIS = 20;
+    private static final int USUAL_BODY_BYTES = 256;
     private static final int MAX_PATH_HASHES = Integer.numberOfTrailingZeros(Authorisation.MAX_BODIES);
 
     /** @param spareBytes what is left of the padded size for paths and padding */
@@ -58,11 +60,13 @@ public final class SigningQueue {
 
     /** Takes the signers in the order in which the body names them. Fails if the body is too large. */
     public CompletableFuture<Transaction> sign(TransactionBody body, List<Signer> signers) {
-        if (!signers.stream().map(Signer::publicKey).toList().equals(body.signers())) {
+        if (!names(body, signers)) {
             throw new IllegalArgumentException("these are not the signers that the body names");
         }
         int limit = paddedBytes == 0 ? Transaction.MAX_BYTES : paddedBytes;
-        int spareBytes = limit - body.encode().length - signers.size() * Authorisation.encodedBytes(0, 1);
+        int spareBytes = limit
+                - new LayoutWriter(USUAL_BODY_BYTES).put(body).length()
+                - signers.size() * Authorisation.encodedBytes(0, 1);
         if (spareBytes < 0) {
             return CompletableFuture.failedFuture(
                     new MalformedException("the signed transaction would not fit in " + limit + " bytes"));
@@ -74,6 +78,14 @@ public final class SigningQueue {
 
     public long signaturesMade() {
         return signaturesMade.sum();
+    }
+
+    private static boolean names(TransactionBody body, List<Signer> signers) {
+        boolean same = signers.size() == body.signers().size();
+        for (int index = 0; same && index < signers.size(); index++) {
+            same = signers.get(index).publicKey().equals(body.signers().get(index));
+        }
+        return same;
     }
 
     private void signSome(List<Request> taken) {
@@ -106,9 +118,8 @@ public final class SigningQueue {
     }
 
     private void signTogether(List<Request> requests) {
-        List<TransactionBody> bodies = IntStream.range(0, requests.size())
-                .mapToObj(index -> padded(requests.get(index), index, requests.size()))
-                .toList();
+        var bodies = new ArrayList<TransactionBody>(requests.size());
+        requests.forEach(request -> bodies.add(padded(request, bodies.size(), requests.size())));
         List<Signer> signers = requests.getFirst().signers();
         List<Transaction> signed = Transaction.signTogether(genesis, bodies, signers);
         signaturesMade.add(signers.size());
@@ -125,7 +136,7 @@ public final class SigningQueue {
         int pathBytes = Authorisation.encodedBytes(index, bodies) - Authorisation.encodedBytes(0, 1);
         var memo = new byte
                 [body.memo().length() + request.spareBytes() - request.signers().size() * pathBytes];
-        ThreadLocalRandom.current().nextBytes(memo);
+        new SplittableRandom(ThreadLocalRandom.current().nextLong()).nextBytes(memo);
         System.arraycopy(body.memo().array(), 0, memo, 0, body.memo().length());
         return body.withMemo(Bytes.wrap(memo));
     }

@@ -88,6 +88,10 @@ public final class LayoutWriter {
         return this;
     }
 
+    public int length() {
+        return position;
+    }
+
     /** A buffer that is exactly full is returned as it is, since any further write would replace it. */
     public byte[] toArray() {
         return position == buffer.length ? buffer : Arrays.copyOf(buffer, position);

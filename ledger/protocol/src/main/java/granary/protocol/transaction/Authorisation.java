@@ -12,8 +12,8 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +49,10 @@ public record Authorisation(Signature signature, int index, int bodies, MerklePa
     private static List<Authorisation> sign(Signable.Kind kind, Epoch epoch, Signer signer, List<Hash> bodyHashes) {
         var tree = new MerkleTree(bodyHashes);
         Signature signature = signer.sign(epoch.bytesToSign(new Signable.About(kind, tree.root())));
-        return IntStream.range(0, bodyHashes.size())
-                .mapToObj(index -> new Authorisation(signature, index, bodyHashes.size(), tree.path(index)))
-                .toList();
+        var authorisations = new Authorisation[bodyHashes.size()];
+        Arrays.setAll(
+                authorisations, index -> new Authorisation(signature, index, bodyHashes.size(), tree.path(index)));
+        return List.of(authorisations);
     }
 
     /** The encoded size of the authorisation at that index, for a signer that pads transactions to a size. */

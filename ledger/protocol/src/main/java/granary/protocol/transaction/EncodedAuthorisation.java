@@ -31,6 +31,10 @@ public final class EncodedAuthorisation {
         return encoded;
     }
 
+    int start() {
+        return start;
+    }
+
     Authorisation decode() {
         return Authorisation.read(new LayoutReader(array, start, PATH + u8(PATH_LENGTH) * Hash.BYTES));
     }

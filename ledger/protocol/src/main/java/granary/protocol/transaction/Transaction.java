@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
     public static final int MAX_BYTES = 8192;
 
+    private static final int USUAL_BYTES = 512;
+
     /** The array that holds the transaction's bytes, which may be a whole batch. */
     private final byte[] array;
 
@@ -47,12 +49,27 @@ public final class Transaction {
             var in = new LayoutReader(array, offset, length);
             body = TransactionBody.read(in);
             bodyLength = in.position() - offset;
+            authorisations = readAuthorisations(in);
+        }
+
+        /** For an array that begins with this body's own encoding, which need not be parsed again. */
+        private Unhashed(byte[] array, TransactionBody body, int bodyLength) {
+            MalformedException.require(array.length <= MAX_BYTES, "a transaction has at most 8192 bytes");
+            this.array = array;
+            this.body = body;
+            this.bodyLength = bodyLength;
+            offset = 0;
+            length = array.length;
+            authorisations = readAuthorisations(new LayoutReader(array, bodyLength, length - bodyLength));
+        }
+
+        private List<EncodedAuthorisation> readAuthorisations(LayoutReader in) {
             var encoded = new EncodedAuthorisation[body.signers().size() + (body.claim() == null ? 0 : 1)];
             for (int i = 0; i < encoded.length; i++) {
                 encoded[i] = EncodedAuthorisation.read(array, in);
             }
-            authorisations = List.of(encoded);
             MalformedException.require(in.remaining() == 0, "bytes are left over");
+            return List.of(encoded);
         }
     }
 
@@ -70,12 +87,12 @@ public final class Transaction {
      * until {@link #withClaimAuthorisation}.
      */
     public static Transaction of(TransactionBody body, List<Authorisation> authorisations) {
-        return of(body, authorisations, body.claim() == null ? List.of() : List.of(Authorisation.BLANK));
-    }
-
-    private static Transaction of(TransactionBody body, List<Authorisation> ofSigners, List<Authorisation> ofClaim) {
-        return parse(Bytes.wrap(
-                new LayoutWriter(512).put(body).each(ofSigners).each(ofClaim).toArray()));
+        List<Authorisation> ofClaim = body.claim() == null ? List.of() : List.of(Authorisation.BLANK);
+        return parse(Bytes.wrap(new LayoutWriter(USUAL_BYTES)
+                .put(body)
+                .each(authorisations)
+                .each(ofClaim)
+                .toArray()));
     }
 
     /** Signs a body that has this one signer, with a signature of its own. */
@@ -85,17 +102,27 @@ public final class Transaction {
 
     /** Signs up to 128 bodies that all name these signers, in this order. Each signer signs once for them all. */
     public static List<Transaction> signTogether(Epoch epoch, List<TransactionBody> bodies, List<Signer> signers) {
-        List<Hash> hashes = bodies.stream().map(TransactionBody::hash).toList();
-        List<List<Authorisation>> bySigner = signers.stream()
-                .map(signer -> Authorisation.sign(epoch, signer, hashes))
-                .toList();
+        var encoded = new ArrayList<byte[]>(bodies.size());
+        bodies.forEach(
+                body -> encoded.add(new LayoutWriter(USUAL_BYTES).put(body).toArray()));
+        List<Hash> hashes = HashDomain.LEAF.hashEach(encoded);
+        var bySigner = new ArrayList<List<Authorisation>>(signers.size());
+        signers.forEach(signer -> bySigner.add(Authorisation.sign(epoch, signer, hashes)));
         var signed = new ArrayList<Transaction>(bodies.size());
         for (int index = 0; index < bodies.size(); index++) {
-            var authorisations = new ArrayList<Authorisation>(bySigner.size());
+            TransactionBody body = bodies.get(index);
+            byte[] bytes = encoded.get(index);
+            int length = bytes.length
+                    + signers.size() * Authorisation.encodedBytes(index, bodies.size())
+                    + (body.claim() == null ? 0 : Authorisation.encodedBytes(0, 1));
+            var out = new LayoutWriter(length).raw(bytes);
             for (List<Authorisation> ofSigner : bySigner) {
-                authorisations.add(ofSigner.get(index));
+                out.put(ofSigner.get(index));
             }
-            signed.add(of(bodies.get(index), authorisations));
+            if (body.claim() != null) {
+                out.put(Authorisation.BLANK);
+            }
+            signed.add(new Transaction(new Unhashed(out.toArray(), body, bytes.length), hashes.get(index)));
         }
         return signed;
     }
@@ -155,7 +182,13 @@ public final class Transaction {
     /** Completes a transaction that has a claim, with what {@link Authorisation#signClaims} made for its body. */
     public Transaction withClaimAuthorisation(Authorisation ofClaim) {
         MalformedException.require(body.claim() != null, "the transaction has no claim");
-        return of(body, authorisations(), List.of(ofClaim));
+        byte[] kept = Arrays.copyOfRange(array, offset, authorisations.getLast().start());
+        byte[] whole = new LayoutWriter(kept.length + Authorisation.encodedBytes(ofClaim.index(), ofClaim.bodies()))
+                .raw(kept)
+                .put(ofClaim)
+                .toArray();
+        return new Transaction(
+                new Unhashed(whole, body, authorisations.getFirst().start() - offset), key.bodyHash());
     }
 
     @Override
