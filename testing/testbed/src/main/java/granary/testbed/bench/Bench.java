@@ -51,6 +51,7 @@ public final class Bench {
         try (BenchNetwork benchNetwork = BenchNetwork.choose(options)) {
             progress.accept("preparing the load");
             RunPlan runPlan = RunPlan.of(options, benchNetwork, MemberShare.ALL);
+            benchNetwork.preferCapacity(runPlan.fittingCapacity(), options.network());
             RecordFiles.clear(options.out());
             var onInterrupt = new Thread(() -> leave(benchNetwork), "bench-cleanup");
             Runtime.getRuntime().addShutdownHook(onInterrupt);

@@ -4,6 +4,7 @@ import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.localnet.NodeHome;
 import granary.localnet.NodeProgram;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.DiskImage;
@@ -34,12 +35,12 @@ final class BenchNetwork implements AutoCloseable {
 
     private final Path dir;
     private final Path out;
-    private final NetworkPlan plan;
     private final boolean isFresh;
 
     /** Closing may come from Ctrl-C at any moment. It waits for nodes being launched, and none is launched after it. */
     private final ReadWriteLock launches = new ReentrantReadWriteLock();
 
+    private volatile NetworkPlan plan;
     private volatile @Nullable LocalNetwork network;
     private @Nullable Path olderDisks;
     private boolean madeDir;
@@ -69,11 +70,16 @@ final class BenchNetwork implements AutoCloseable {
         boolean isFree = entries(dir).isEmpty() && !options.out().startsWith(dir);
         Path home =
                 isFree ? dir : dir.resolve("bench-" + ProcessHandle.current().pid() + "-" + System.currentTimeMillis());
-        return new BenchNetwork(home, options.out(), options.network().freshPlan(), null);
+        return new BenchNetwork(home, options.out(), options.network().freshPlan(Capacity.STANDARD_PER_SECOND), null);
     }
 
     NetworkPlan plan() {
         return plan;
+    }
+
+    /** Gives a fresh network that capacity, unless the user has named one. Call this before {@link #open}. */
+    void preferCapacity(int capacity, BenchOptions.Wishes wishes) {
+        plan = isFresh ? wishes.freshPlan(capacity) : plan;
     }
 
     boolean isFresh() {

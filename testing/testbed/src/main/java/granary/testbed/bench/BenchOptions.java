@@ -12,6 +12,7 @@ import granary.testbed.link.LinkConditions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 
 /**
@@ -44,7 +45,9 @@ public record BenchOptions(
 
     public sealed interface Source {}
 
-    public record Generated(LoadShape shape, long seed, ZipfSampler.Law law) implements Source {}
+    /** @param payingMember the one member that sends all but the dumps, if there is one */
+    public record Generated(LoadShape shape, long seed, ZipfSampler.Law law, OptionalInt payingMember)
+            implements Source {}
 
     /** See {@code EdgeCaseLoad}. */
     public record Tangled(double rate, double seconds, long seed) implements Source {}
@@ -61,7 +64,9 @@ public record BenchOptions(
             boolean opened,
             UnaryOperator<NetworkTerms> terms) {
 
-        NetworkPlan freshPlan() {
+        /** @param capacity for a user who has named none */
+        NetworkPlan freshPlan(int capacity) {
+            NetworkTerms standard = NetworkTerms.STANDARD;
             return new NetworkPlan(
                     size.orElse(NetworkPlan.Size.SMALL),
                     accounts.orElse(2_000_000),
@@ -70,7 +75,8 @@ public record BenchOptions(
                     indexed.orElse(true),
                     opened,
                     NetworkPlan.SPARE,
-                    terms.apply(NetworkTerms.STANDARD));
+                    terms.apply(new NetworkTerms(
+                            capacity, standard.dispersers(), standard.tickMillis(), standard.delayMillis())));
         }
 
         void requireMetBy(NetworkPlan running) {

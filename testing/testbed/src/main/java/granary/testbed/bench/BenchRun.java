@@ -47,8 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run on a network that is up: warm up, load and break it, let it recover, and read what it holds at the end. */
 final class BenchRun {
-    /** As many as a client sends ahead of its receipts. More would only wait there, signed and ageing. */
-    private static final int WINDOW = 16_384;
 
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
     private static final long ROOTS_TIMEOUT_MICROS = 10_000_000;
@@ -165,7 +163,7 @@ final class BenchRun {
     private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
         long warmUpMicros = StartBarrier.WARM_UP_ENDS_MICROS - (long) (runPlan.warmUpSeconds() * 1e6);
         WholeStateReading start = startingState();
-        Load warmUp = runPlan.warmUp(benchNetwork.plan().accounts(), members.share(), unusualAccounts(start));
+        Load warmUp = runPlan.warmUp(benchNetwork.plan(), members.share(), unusualAccounts(start));
         RunRecord.Balances balances = balancesIn(start);
         StartBarrier.require("reading the starting balances", clock, warmUpMicros - StartBarrier.MAX_SKEW_MICROS);
         progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
@@ -199,7 +197,7 @@ final class BenchRun {
         if (runPlan.warmUpSeconds() > 0 && accounts > 1) {
             warmUp(
                     runPlan.warmUp(
-                            accounts,
+                            benchNetwork.plan(),
                             MemberShare.ALL,
                             benchNetwork.isFresh() ? Set.of() : unusualAccounts(startingState())),
                     () -> {
@@ -271,7 +269,12 @@ final class BenchRun {
         // No member may read from before the start, where a warm-up transfer might not yet be undone.
         members.shareFloor();
         long signaturesBefore = members.signaturesMade();
-        var driver = new LoadDriver(log, members, receiptChecker, clock, WINDOW);
+        var driver = new LoadDriver(
+                log,
+                members,
+                receiptChecker,
+                clock,
+                LoadDriver.Window.aheadOfClients(network.epoch().capacity()));
         var readers = new ReadLoad(
                 driver, members, receiptChecker, clock, benchNetwork.plan().accounts());
         var faults = new FaultSchedule(clock, injector::aim, injector::faultable, progress);

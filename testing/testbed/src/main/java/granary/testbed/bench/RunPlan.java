@@ -1,6 +1,7 @@
 package granary.testbed.bench;
 
 import granary.localnet.NetworkPlan;
+import granary.protocol.genesis.Capacity;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
 import granary.testbed.bench.fault.FaultTarget;
@@ -26,10 +27,13 @@ import java.util.stream.Stream;
  */
 record RunPlan(
         Load load, long loadMicros, double warmUpSeconds, List<PlannedFault> faults, Optional<LinkConditions> links) {
-    /** Below the first, too little code gets hot. The second is the most that the ledger is meant to carry. */
+    /** Below this rate, too little code gets hot. */
     private static final double MIN_WARM_UP_RATE = 500;
 
-    private static final double MAX_WARM_UP_RATE = 40_000;
+    /** A capacity is this many times the rate that it is meant for, which leaves room to work off a backlog. */
+    private static final double HEADROOM = 1.5;
+
+    private static final int CAPACITY_STEP = 10_000;
     private static final long BUSIEST_SPAN_MICROS = 10_000_000;
 
     static RunPlan of(BenchOptions options, BenchNetwork benchNetwork, MemberShare share) {
@@ -64,8 +68,9 @@ record RunPlan(
                 Load load = TraceFile.read(trace);
                 yield new RunPlan(load, load.lastMicros(), warmUp, faults, links);
             }
-            case BenchOptions.Generated(var shape, long seed, var law) -> {
-                Load load = new LoadGenerator(plan.accounts(), seed, share, law).generate(shape, plan.openingBalance());
+            case BenchOptions.Generated(var shape, long seed, var law, var payer) -> {
+                Load load = new LoadGenerator(plan.accounts(), seed, share, law)
+                        .generate(shape, plan.openingBalance(), payer);
                 yield new RunPlan(load, (long) (shape.seconds() * 1e6), warmUp, faults, links);
             }
             case BenchOptions.Tangled(double rate, double seconds, long seed) -> {
@@ -94,9 +99,20 @@ record RunPlan(
     }
 
     /** It climbs to the load's busiest rate, as a network that has run for a while would have seen. */
-    Load warmUp(int accounts, MemberShare share, Set<Long> avoided) {
-        return new LoadGenerator(accounts, -1, share, ZipfSampler.Law.ZIPF)
-                .warmUp(Math.clamp(busiestRate(), MIN_WARM_UP_RATE, MAX_WARM_UP_RATE), warmUpSeconds, avoided);
+    Load warmUp(NetworkPlan plan, MemberShare share, Set<Long> avoided) {
+        return new LoadGenerator(plan.accounts(), -1, share, ZipfSampler.Law.ZIPF)
+                .warmUp(
+                        Math.max(
+                                MIN_WARM_UP_RATE,
+                                Math.min(busiestRate(), plan.terms().capacity() / HEADROOM)),
+                        warmUpSeconds,
+                        avoided);
+    }
+
+    /** Returns the standard capacity, or a greater one if the busiest ten seconds need it. */
+    int fittingCapacity() {
+        long needed = Math.round(HEADROOM * busiestRate() / CAPACITY_STEP) * CAPACITY_STEP;
+        return Math.clamp(needed, Capacity.STANDARD_PER_SECOND, Capacity.MAX_PER_SECOND);
     }
 
     private double busiestRate() {

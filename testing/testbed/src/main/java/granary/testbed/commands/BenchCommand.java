@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -78,6 +79,12 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--popularity", paramLabel = "zipf|uniform", description = "Of payers and payees (default: zipf).")
     private ZipfSampler.Law popularity = ZipfSampler.Law.ZIPF;
+
+    @Option(
+            names = "--paying-member",
+            paramLabel = "M",
+            description = "This member alone sends the whole rate, through one client.")
+    private @Nullable Integer payingMember;
 
     @Option(
             names = "--lien-trades",
@@ -226,6 +233,7 @@ public final class BenchCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(duration, 30.0),
                 bursts.stream().map(LoadShape.Burst::parse).toList(),
                 dumps.stream().map(LoadShape.Dump::parse).toList());
-        return new BenchOptions.Generated(shape, seed, popularity);
+        return new BenchOptions.Generated(
+                shape, seed, popularity, payingMember == null ? OptionalInt.empty() : OptionalInt.of(payingMember));
     }
 }

@@ -2,11 +2,16 @@ package granary.testbed.bench.drive;
 
 import granary.client.answer.Answer;
 import granary.localnet.NetworkPlan;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockBudget;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.measure.RunClock;
 import granary.testbed.bench.measure.TransferLog;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -20,10 +25,28 @@ public final class LoadDriver {
     static final int NO_ROW = -1;
 
     /** Rows that fall due close together share a wake-up. The delay counts as latency, like any other. */
-    private static final long MIN_SLEEP_MICROS = 1000;
+    private static final long MIN_SLEEP_MICROS = 2000;
 
     /** It is for the run to give up on a transfer, never for the client. */
     private static final Duration CLIENT_TIMEOUT = Duration.ofDays(1);
+
+    /** How many transfers one member may have under way. */
+    public record Window(int narrowest, int widest) {
+        public static Window fixed(int size) {
+            return new Window(size, size);
+        }
+
+        /**
+         * Returns a window with all that a client sends ahead of its receipts, and enough more for it to see a backlog. Any
+         * further transfers would only wait there, signed and ageing.
+         */
+        public static Window aheadOfClients(Capacity capacity) {
+            int block = Block.maxWeight(capacity);
+            int depth = (int) Math.min(block, BlockBudget.depthOf(Collections.max(capacity.reservations())));
+            int queued = depth + BatchHeader.MAX_WEIGHT;
+            return new Window(depth + queued, block + queued);
+        }
+    }
 
     /** Where the rows' transactions come from. */
     public interface Source {
@@ -50,9 +73,8 @@ public final class LoadDriver {
     private volatile boolean releasing = true;
     private volatile boolean logging = true;
 
-    /** One member may have up to {@code window} transfers under way. */
     public LoadDriver(
-            TransferLog log, MemberClients members, ReceiptChecker receiptChecker, RunClock clock, int window) {
+            TransferLog log, MemberClients members, ReceiptChecker receiptChecker, RunClock clock, Window window) {
         this(log, members, receiptChecker, clock, window, new RowSigner(log.load(), members)::of);
     }
 
@@ -61,7 +83,7 @@ public final class LoadDriver {
             MemberClients members,
             ReceiptChecker receiptChecker,
             RunClock clock,
-            int window,
+            Window window,
             Source source) {
         this.log = log;
         this.load = log.load();
@@ -151,13 +173,16 @@ public final class LoadDriver {
     private void send(int row) {
         long sentMicros = clock.micros();
         log.sent(row, sentMicros);
-        var _ = CompletableFuture.completedFuture(row)
-                .thenCompose(source::sign)
-                .thenAccept(transaction -> submit(row, transaction, sentMicros))
-                .exceptionally(cause -> {
-                    failure.compareAndSet(null, cause);
-                    return null;
-                });
+        try {
+            var _ = source.sign(row)
+                    .thenAccept(transaction -> submit(row, transaction, sentMicros))
+                    .exceptionally(cause -> {
+                        failure.compareAndSet(null, cause);
+                        return null;
+                    });
+        } catch (RuntimeException cause) {
+            failure.compareAndSet(null, cause);
+        }
     }
 
     private void submit(int row, Transaction transaction, long sentMicros) {

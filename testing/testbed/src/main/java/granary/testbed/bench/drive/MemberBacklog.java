@@ -3,22 +3,29 @@ package granary.testbed.bench.drive;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 
-/** One member's rows that are due. It sends them in order, with no more than a window of them under way. */
+/**
+ * One member's rows that are due. It sends them in order, with no more than a window of them under way. The window
+ * widens by as many as ended in the last second, up to its widest, as a client's does. */
 final class MemberBacklog {
     private static final int NONE = -1;
 
     /** After this many the thread is given back, so that one member's dump does not hold up the others. */
     private static final int ROWS_PER_TURN = 128;
 
-    private final int window;
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final LoadDriver.Window window;
     private final Executor threads;
     private final IntConsumer send;
     private final RowQueue waiting = new RowQueue();
     private int underWay;
+    private long second = System.nanoTime() / SECOND_NANOS;
+    private int endedInSecond;
+    private int endedBefore;
     private boolean sending;
     private boolean open = true;
 
-    MemberBacklog(int window, Executor threads, IntConsumer send) {
+    MemberBacklog(LoadDriver.Window window, Executor threads, IntConsumer send) {
         this.window = window;
         this.threads = threads;
         this.send = send;
@@ -31,13 +38,20 @@ final class MemberBacklog {
 
     /** Whether the caller may send a row itself, as nothing is ahead of it. If so, the row counts as under way. */
     synchronized boolean admitAtOnce() {
-        boolean admitted = open && !sending && waiting.isEmpty() && underWay < window;
+        boolean admitted = open && !sending && waiting.isEmpty() && hasRoom();
         underWay += admitted ? 1 : 0;
         return admitted;
     }
 
     synchronized void oneEnded() {
         underWay--;
+        long now = System.nanoTime() / SECOND_NANOS;
+        if (now != second) {
+            endedBefore = now == second + 1 ? endedInSecond : 0;
+            endedInSecond = 0;
+            second = now;
+        }
+        endedInSecond++;
         startSending();
     }
 
@@ -79,7 +93,11 @@ final class MemberBacklog {
         return waiting.remove();
     }
 
+    private boolean hasRoom() {
+        return underWay < Math.min(window.widest(), window.narrowest() + Math.max(endedBefore, endedInSecond));
+    }
+
     private boolean canSend() {
-        return open && underWay < window && !waiting.isEmpty();
+        return open && hasRoom() && !waiting.isEmpty();
     }
 }

@@ -46,7 +46,7 @@ public final class WarmUp {
                 2L * thereAndBack.rows() / seconds / members.share().members().size());
         var log = new TransferLog(thereAndBack);
         RunClock clock = RunClock.startingNow();
-        var driver = new LoadDriver(log, members, receiptChecker, clock, window);
+        var driver = new LoadDriver(log, members, receiptChecker, clock, LoadDriver.Window.fixed(window));
         var readers = new ReadLoad(driver, members, receiptChecker, clock, accounts);
         driver.start();
         readers.start(readsPerSecond);
@@ -76,7 +76,7 @@ public final class WarmUp {
         load.add(0, new Operation.Transfer(account, account, 1));
         RunClock clock = RunClock.startingNow();
         var log = new TransferLog(load);
-        var driver = new LoadDriver(log, members, receiptChecker, clock, MIN_WINDOW);
+        var driver = new LoadDriver(log, members, receiptChecker, clock, LoadDriver.Window.fixed(MIN_WINDOW));
         driver.start();
         awaitOutcomes(driver, clock);
         if (!log.isSaved(0)) {
@@ -109,7 +109,7 @@ public final class WarmUp {
         while (left.rows() > 0) {
             var log = new TransferLog(left);
             RunClock clock = RunClock.startingNow();
-            var driver = new LoadDriver(log, members, receiptChecker, clock, window);
+            var driver = new LoadDriver(log, members, receiptChecker, clock, LoadDriver.Window.fixed(window));
             driver.start();
             awaitOutcomes(driver, clock);
             left = only(row -> !log.isSettled(row), left);

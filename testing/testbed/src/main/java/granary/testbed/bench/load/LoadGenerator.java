@@ -3,6 +3,7 @@ package granary.testbed.bench.load;
 import granary.localnet.NetworkPlan;
 import granary.protocol.transaction.Operation;
 import granary.runtime.SetupException;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 
@@ -37,9 +38,18 @@ public final class LoadGenerator {
         this.popularity = new ZipfSampler(accounts, law, random);
     }
 
-    /** Amounts are so small that the busiest payer would not run dry even if it were never paid. */
     public Load generate(LoadShape shape, long openingBalance) {
-        double busiestPayments = 2 * shape.rowsAtMost() * popularity.topShare() + 10;
+        return generate(shape, openingBalance, OptionalInt.empty());
+    }
+
+    /** Amounts are so small that the busiest payer would not run dry even if it were never paid. */
+    public Load generate(LoadShape shape, long openingBalance, OptionalInt payingMember) {
+        int member = payingMember.orElse(0);
+        if (member < 0 || member >= Math.min(accounts, NetworkPlan.MEMBERS)) {
+            throw new SetupException("member " + member + " has no account to pay from");
+        }
+        double topShare = Math.min(1, popularity.topShare() * (payingMember.isEmpty() ? 1 : NetworkPlan.MEMBERS));
+        double busiestPayments = 2 * shape.rowsAtMost() * topShare + 10;
         long maxAmount = Math.clamp((long) (openingBalance / busiestPayments), 1, MAX_AMOUNT);
         var load = new Load();
         double start = 0;
@@ -52,7 +62,9 @@ public final class LoadGenerator {
             double end = shape.nextChangeAfter(start);
             double rate = shape.rateAt(start);
             for (double at = start + gapSeconds(rate); at < end; at += gapSeconds(rate)) {
-                keepIfOurs(load, at, transferFrom(popularity.draw(random), maxAmount));
+                int payer = popularity.draw(random);
+                keepIfOurs(
+                        load, at, transferFrom(payingMember.isEmpty() ? payer : nearestOf(member, payer), maxAmount));
             }
             start = end;
         }
@@ -92,6 +104,11 @@ public final class LoadGenerator {
         }
         load.link(after);
         return load;
+    }
+
+    private int nearestOf(int member, int account) {
+        int beside = account - account % NetworkPlan.MEMBERS + member;
+        return beside < accounts ? beside : beside - NetworkPlan.MEMBERS;
     }
 
     private void addDump(Load load, LoadShape.Dump dump, long maxAmount) {

@@ -13,14 +13,18 @@ import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
 import granary.testbed.bench.side.SideLog;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -53,6 +57,9 @@ public final class RecordFiles {
             SUMMARY,
             REPORT,
             TIMELINE);
+
+    /** A long table is formatted on all cores, so many rows at a time. */
+    private static final int ROWS_PER_PART = 16_384;
 
     private RecordFiles() {}
 
@@ -211,11 +218,23 @@ public final class RecordFiles {
     }
 
     private static void table(Path file, String header, int rows, IntFunction<String> line) throws IOException {
-        try (Writer out = Files.newBufferedWriter(file)) {
-            out.append(header).append('\n');
-            for (int row = 0; row < rows; row++) {
-                out.append(line.apply(row)).append('\n');
+        try (OutputStream out = Files.newOutputStream(file)) {
+            out.write((header + "\n").getBytes(StandardCharsets.UTF_8));
+            Iterator<byte[]> parts = IntStream.range(0, Math.ceilDiv(rows, ROWS_PER_PART))
+                    .mapToObj(part -> part * ROWS_PER_PART)
+                    .gather(Gatherers.mapConcurrent(
+                            Runtime.getRuntime().availableProcessors(),
+                            first -> lines(first, Math.min(rows, first + ROWS_PER_PART), line)))
+                    .iterator();
+            while (parts.hasNext()) {
+                out.write(parts.next());
             }
         }
+    }
+
+    private static byte[] lines(int first, int end, IntFunction<String> line) {
+        var text = new StringBuilder();
+        IntStream.range(first, end).forEach(row -> text.append(line.apply(row)).append('\n'));
+        return text.toString().getBytes(StandardCharsets.UTF_8);
     }
 }

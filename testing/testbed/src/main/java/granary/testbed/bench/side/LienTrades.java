@@ -53,19 +53,20 @@ public final class LienTrades {
             this.clock = clock;
             this.calls = calls;
             log = new TransferLog(load);
-            driver = new LoadDriver(log, members, receiptChecker, clock, WINDOW, new LoadDriver.Source() {
-                @Override
-                public CompletableFuture<Transaction> sign(int row) {
-                    return CompletableFuture.supplyAsync(
-                            () -> unanswered.computeIfAbsent(row, _ -> market.sign(firstTrade + row)),
-                            members.threads());
-                }
+            driver = new LoadDriver(
+                    log, members, receiptChecker, clock, LoadDriver.Window.fixed(WINDOW), new LoadDriver.Source() {
+                        @Override
+                        public CompletableFuture<Transaction> sign(int row) {
+                            return CompletableFuture.supplyAsync(
+                                    () -> unanswered.computeIfAbsent(row, _ -> market.sign(firstTrade + row)),
+                                    members.threads());
+                        }
 
-                @Override
-                public void answered(int row, Answer answer) {
-                    record(row, answer);
-                }
-            });
+                        @Override
+                        public void answered(int row, Answer answer) {
+                            record(row, answer);
+                        }
+                    });
             driver.start();
         }
 
