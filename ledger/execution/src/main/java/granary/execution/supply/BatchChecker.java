@@ -47,11 +47,19 @@ final class BatchChecker {
     private static final int TASK_BATCHES = 16;
 
     /** A batch whose header and pieces have been verified. */
-    record Ordered(BatchDelivery delivery, SignedHeader signed, List<Verified<Piece>> pieces) {}
+    record Ordered(BatchDelivery delivery, SignedHeader signed, List<Verified<Piece>> pieces) implements Awaited {}
 
     /** A batch of which nothing has been verified. Its header came from {@code headerSender}. */
     record Unordered(
             BatchDelivery delivery, SignedHeader signed, NodeId headerSender, SortedMap<NodeId, Piece> pieces) {}
+
+    /** An ordered batch with just enough forwarded pieces, which have yet to be verified. */
+    record AtHand(BatchDelivery delivery, SignedHeader signed, SortedMap<NodeId, Piece> pieces) implements Awaited {}
+
+    /** A batch that a final block names. Its header has been verified. */
+    sealed interface Awaited {
+        SignedHeader signed();
+    }
 
     sealed interface Checked {}
 
@@ -65,7 +73,7 @@ final class BatchChecker {
 
     private final Workers workers;
     private final Consumer<List<Checked>> done;
-    private final Deque<Ordered> ordered = new ArrayDeque<>();
+    private final Deque<Awaited> ordered = new ArrayDeque<>();
     private final LinkedHashMap<Hash, Unordered> unordered = new LinkedHashMap<>();
     private int tasks;
     private int unorderedTasks;
@@ -83,7 +91,7 @@ final class BatchChecker {
         verifier = next;
     }
 
-    void add(Ordered batch) {
+    void add(Awaited batch) {
         ordered.add(batch);
     }
 
@@ -107,12 +115,12 @@ final class BatchChecker {
      */
     void dispatch() {
         while (tasks < MAX_TASKS && !ordered.isEmpty()) {
-            var group = new ArrayList<Ordered>();
+            var group = new ArrayList<Awaited>();
             for (int weight = 0; !fillsTask(group.size(), weight) && !ordered.isEmpty(); ) {
                 group.add(ordered.remove());
-                weight += group.getLast().signed.header().weight();
+                weight += group.getLast().signed().header().weight();
             }
-            run(() -> check(group), () -> {});
+            run(() -> checkAwaited(group), () -> {});
         }
         while (tasks < MAX_TASKS / 2 && !unordered.isEmpty() && (unorderedTasks == 0 || unorderedFillTask())) {
             var group = new ArrayList<Unordered>();
@@ -149,26 +157,40 @@ final class BatchChecker {
 
     // The methods below run in tasks.
 
+    private List<Checked> checkAwaited(List<Awaited> group) {
+        var verdicts = new ArrayList<Checked>();
+        var genuine = new ArrayList<Ordered>();
+        for (Awaited batch : group) {
+            switch (batch) {
+                case Ordered verified -> genuine.add(verified);
+                case AtHand atHand -> checkPieces(atHand, genuine::add, verdicts::add);
+            }
+        }
+        verdicts.addAll(check(genuine));
+        return verdicts;
+    }
+
     private List<Checked> checkUnordered(List<Unordered> group) {
         List<Verdict<SignedHeader>> headers =
                 verifier.storage().headers(group.stream().map(Unordered::signed).toList());
         var verdicts = new ArrayList<Checked>();
         var genuine = new ArrayList<Ordered>();
         for (int i = 0; i < group.size(); i++) {
-            checkPieces(group.get(i), headers.get(i), genuine::add, verdicts::add);
+            Unordered batch = group.get(i);
+            if (headers.get(i) instanceof Rejected<SignedHeader>(Fault fault)) {
+                verdicts.add(new Misforwarded(
+                        batch.delivery, new TreeMap<>(Map.of(batch.headerSender, fault)), batch.pieces));
+            } else {
+                checkPieces(new AtHand(batch.delivery, batch.signed, batch.pieces), genuine::add, verdicts::add);
+            }
         }
         verdicts.addAll(check(genuine));
         return verdicts;
     }
 
-    private void checkPieces(
-            Unordered batch, Verdict<SignedHeader> header, Consumer<Ordered> genuine, Consumer<Misforwarded> forged) {
+    private void checkPieces(AtHand batch, Consumer<Ordered> genuine, Consumer<Misforwarded> forged) {
         var liars = new TreeMap<NodeId, Fault>();
-        if (header instanceof Rejected<SignedHeader>(Fault fault)) {
-            liars.put(batch.headerSender, fault);
-            forged.accept(new Misforwarded(batch.delivery, liars, batch.pieces));
-            return;
-        }
+
         var verified = new ArrayList<Verified<Piece>>();
         var sound = new TreeMap<NodeId, Piece>();
         for (Map.Entry<NodeId, Piece> entry : batch.pieces.entrySet()) {

@@ -24,7 +24,6 @@ import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Verifier;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,19 +130,29 @@ final class BatchFetcher {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
             Unordered unbegun = checker.withdraw(batch);
-            if (unbegun != null) {
-                fetch(delivery, certified, unbegun.pieces());
-            } else if (early == null) {
-                fetch(delivery, certified, Collections.emptySortedMap());
+            if (unbegun != null || early == null) {
+                host.monitor().count("batches_not_prefetched", 1);
+                checkOrFetch(delivery, certified, unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces());
             }
         }
         return delivery;
     }
 
+    /** The fetcher would hash the pieces on the machine's thread, just when the executor is behind. */
+    private void checkOrFetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> atHand) {
+        while (atHand.size() > epoch.piecesNeeded()) {
+            atHand.remove(atHand.lastKey());
+        }
+        if (atHand.size() == epoch.piecesNeeded()) {
+            checker.add(new BatchChecker.AtHand(delivery, certified.signedHeader(), atHand));
+        } else {
+            fetch(delivery, certified, atHand);
+        }
+    }
+
     private void fetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> fromCheck) {
         SortedMap<NodeId, Piece> atHand = forwarded.take(delivery.batch);
         atHand.putAll(fromCheck);
-        host.monitor().count("batches_not_prefetched", 1);
         fetcher.fetch(
                 certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
     }
@@ -184,6 +193,7 @@ final class BatchFetcher {
         if (delivery.certified == null) {
             prefetch.release(delivery);
         } else if (delivery.equals(awaited.get(delivery.batch))) {
+            host.monitor().count("batches_not_prefetched", 1);
             fetch(delivery, delivery.certified, result.pieces());
         }
     }
