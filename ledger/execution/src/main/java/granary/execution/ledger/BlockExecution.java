@@ -137,8 +137,10 @@ public final class BlockExecution {
     }
 
     private void prefetch(List<VerifiedTransaction> group) {
+        var keys = new ArrayList<TransactionKey>(group.size());
         int count = 0;
         for (VerifiedTransaction transaction : group) {
+            keys.add(transaction.key());
             for (int i = 0; i < transaction.operations().size(); i++) {
                 if (transaction.operations().get(i) instanceof Transfer transfer) {
                     prefetched[count++] = transfer.from();
@@ -146,7 +148,8 @@ public final class BlockExecution {
                 }
             }
         }
-        state.register().prefetch(prefetched, count);
+        window.prefetch(keys);
+        state.prefetch(prefetched, count);
     }
 
     /** A late, early or repeated copy of a transaction has no effect and no result. */

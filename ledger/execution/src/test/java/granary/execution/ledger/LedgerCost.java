@@ -36,6 +36,8 @@ import java.util.stream.Stream;
  */
 public final class LedgerCost {
     private static final int FOUNDED = Integer.getInteger("accounts", 2_000_000);
+    private static final int BLOCK = Integer.getInteger("block", 4000);
+    private static final int BLOCKS = 3_000_000 / BLOCK;
     private static final int OPENED = 1_000_000;
     private static final int MEMBERS = 40;
 
@@ -64,10 +66,10 @@ public final class LedgerCost {
 
     private void measure(String load) {
         switch (load) {
-            case "zipf" -> measure(750, 4000, () -> transfer(zipf(), zipf()));
-            case "keyed" -> measure(750, 4000, () -> keyed(transfer(zipf(), zipf())));
-            case "uniform" -> measure(750, 4000, () -> transfer(random.nextInt(FOUNDED), random.nextInt(FOUNDED)));
-            case "hot" -> measure(750, 4000, afterOpening(() -> transfer(FOUNDED, FOUNDED + 1)));
+            case "zipf" -> measure(BLOCKS, BLOCK, () -> transfer(zipf(), zipf()));
+            case "keyed" -> measure(BLOCKS, BLOCK, () -> keyed(transfer(zipf(), zipf())));
+            case "uniform" -> measure(BLOCKS, BLOCK, () -> transfer(random.nextInt(FOUNDED), random.nextInt(FOUNDED)));
+            case "hot" -> measure(BLOCKS, BLOCK, afterOpening(() -> transfer(FOUNDED, FOUNDED + 1)));
             case "cold" -> measure(150, 4000, afterOpening(() -> transfer(anyOpened(), anyOpened())));
             case "widest" -> measure(8, 2047, afterOpening(this::widest));
             case "catalogues" -> measure(20, 1000, this::definitions);

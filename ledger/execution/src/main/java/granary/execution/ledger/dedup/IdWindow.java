@@ -6,6 +6,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ public final class IdWindow {
     /** The bucket that was added to last, which is nearly always the next to be wanted. */
     private @Nullable Bucket latest;
 
+    /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
+
     /** Creates an empty window. The caller adds the results of every block since {@link #earliestBlockMillis}. */
     public IdWindow(Timing timing, KeyedHash keyedHash, long ledgerMillis) {
         this.timing = timing;
@@ -62,6 +67,29 @@ public final class IdWindow {
     /** Whether the window knows of everything that has run under this id. It covers every id that has not closed. */
     public boolean covers(TransactionId id) {
         return bucketOf(id) >= firstBucket;
+    }
+
+    /** Brings these ids' slots into the processor's cache together, where the rules would wait for each in turn. */
+    public void prefetch(List<TransactionKey> keys) {
+        var tables = new LongHashTable[keys.size()];
+        var homes = new int[keys.size()];
+        int count = 0;
+        for (TransactionKey key : keys) {
+            Bucket bucket = find(bucketOf(key.id()));
+            if (bucket != null) {
+                boolean narrow = isNarrow(key.origin());
+                tables[count] = narrow ? bucket.narrow : bucket.wide;
+                homes[count++] = narrow
+                        ? bucket.narrow.homeOf(originAndHigh(key), key.id().low(), 0, 0)
+                        : bucket.wide.homeOf(
+                                key.origin(), key.id().high(), key.id().low(), 0);
+            }
+        }
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += tables[i].slotAt(homes[i]);
+        }
+        prefetched += sum;
     }
 
     public IdStatus statusOf(TransactionKey key) {

@@ -51,6 +51,11 @@ final class LongHashTable {
         return ABSENT;
     }
 
+    /** Returns the number of the slot at which a search for this key begins. */
+    int homeOf(long a, long b, long c, long d) {
+        return (int) keyedHash.of(a, b, c, d) & mask;
+    }
+
     /** The caller knows that the key is new. */
     void add(long... row) {
         if (rows % PAGE_ROWS == 0) {
@@ -75,7 +80,7 @@ final class LongHashTable {
         return rows;
     }
 
-    private int slotAt(int slot) {
+    int slotAt(int slot) {
         return slots[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
     }
 

@@ -15,6 +15,10 @@ final class WorkingAccounts {
     /** Each place is zero, or has half of a number's keyed hash and then its index in {@link #used}, plus one. */
     private long[] places;
 
+    /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
+
     /** The table starts with room for so many accounts. */
     WorkingAccounts(Register register, int expected) {
         this.register = register;
@@ -34,6 +38,32 @@ final class WorkingAccounts {
             }
         }
         return load(number, hash);
+    }
+
+    /** Fetches those that the block has used from here, and the rest from the register. Each step needs what the one before has fetched. */
+    void prefetch(long[] numbers, int count) {
+        var hashes = new int[count];
+        var items = new long[count];
+        for (int i = 0; i < count; i++) {
+            hashes[i] = (int) keyedHash.of(numbers[i]);
+            items[i] = places[hashes[i] & (places.length - 1)];
+        }
+        int unused = 0;
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            if (items[i] != 0 && hashIn(items[i]) == hashes[i]) {
+                items[found++] = items[i];
+            } else {
+                numbers[unused++] = numbers[i];
+            }
+        }
+        int sum = 0;
+        for (int i = 0; i < found; i++) {
+            WorkingAccount account = used.get((int) items[i] - 1);
+            sum += account.exists() ? account.member() + (int) account.terms().held() : 0;
+        }
+        prefetched += sum;
+        register.prefetch(numbers, unused);
     }
 
     /** In the order of their first use. */

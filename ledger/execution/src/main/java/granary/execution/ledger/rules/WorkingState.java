@@ -115,6 +115,11 @@ public final class WorkingState {
         return account.exists() ? account : null;
     }
 
+    /** Brings the first so many of these accounts into the processor's cache. The array is overwritten. */
+    public void prefetch(long[] numbers, int count) {
+        accounts.prefetch(numbers, count);
+    }
+
     /** Returns the place of an account that does not exist yet. */
     WorkingAccount unopened(long number) {
         return accounts.get(number);
