@@ -180,9 +180,6 @@ final class Replica {
             runningIsSuspect = false;
             yieldTurn();
             finish(current.block, ledger.finish(current.run, host.workers().parallel()));
-            if (!closed) {
-                applyNext();
-            }
         }
     }
 
@@ -288,7 +285,12 @@ final class Replica {
         if (!source.batches().isEmpty()) {
             host.monitor().time("execute", host.clock().steadyMillis() - source.arrivedMillis());
         }
-        node.attestor.compareRoots(block.height());
+        // The next block is applied while this one's receipts are made.
+        applyNext();
+        if (!closed) {
+            clients.answerFor(block);
+            node.attestor.compareRoots(block.height());
+        }
     }
 
     private void updateTipTracker() {

@@ -7,8 +7,10 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,7 +36,7 @@ final class ConnectionWatches {
     final ClientId client;
 
     /** These transactions have not run, and their windows are still open. */
-    final NavigableSet<TransactionKey> open = new TreeSet<>(TransactionKey.BY_CLOSING);
+    final Set<OpenWatches.Watch> open = new LinkedHashSet<>();
 
     /** These ids are older than the id window, so they must be looked up on disk. */
     final NavigableSet<TransactionKey> unsearched = new TreeSet<>(TransactionKey.BY_CLOSING);

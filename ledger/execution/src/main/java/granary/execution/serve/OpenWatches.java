@@ -1,24 +1,40 @@
 package granary.execution.serve;
 
 import granary.execution.ledger.history.PackedResults;
+import granary.execution.ledger.history.ResultLocation;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Maps each watched transaction that has not run to the connections that wait for it. Most results are watched at
  * another executor, so a counting filter rules them out before the map is searched. A member that fills the filter only
- * brings back the cost of searching.
+ * brings back the cost of searching, and keys that collide in the map are kept in their order, as a tree.
  */
 final class OpenWatches {
     /** The size of the table of counts that rules out results which nobody watches. */
-    private static final int SLOTS = 1 << 15;
+    private static final int SLOTS = 1 << 16;
 
-    private final NavigableMap<TransactionKey, List<ConnectionWatches>> byKey =
-            new TreeMap<>(TransactionKey.BY_CLOSING);
+    /** One transaction's watch. It has ended once it has no watchers. */
+    static final class Watch {
+        private final TransactionKey key;
+        private final List<ConnectionWatches> watchers = new ArrayList<>(1);
+
+        private Watch(TransactionKey key) {
+            this.key = key;
+        }
+    }
+
+    private final Map<TransactionKey, Watch> byKey = new HashMap<>();
     private final int[] keysInSlot = new int[SLOTS];
+
+    /** Ended watches stay here until they come first, or are a fifth of the queue. */
+    private final Queue<Watch> byClosing = new PriorityQueue<>((left, right) -> left.key.compareTo(right.key));
 
     boolean isEmpty() {
         return byKey.isEmpty();
@@ -26,42 +42,61 @@ final class OpenWatches {
 
     /** Returns the key whose window closes first. */
     TransactionKey firstKey() {
-        return byKey.firstKey();
+        while (byClosing.element().watchers.isEmpty()) {
+            byClosing.remove();
+        }
+        return byClosing.element().key;
     }
 
-    void add(TransactionKey key, ConnectionWatches watcher) {
-        List<ConnectionWatches> watchers = byKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
-        if (watchers.isEmpty()) {
+    /** Whether a watch's window may have closed. It looks at no more than one, which may have ended. */
+    boolean mayHaveClosed(Predicate<TransactionKey> isClosed) {
+        return !isEmpty() && isClosed.test(byClosing.element().key);
+    }
+
+    /** Returns false if that connection was watching the key already. */
+    boolean add(TransactionKey key, ConnectionWatches watcher) {
+        Watch watch = byKey.computeIfAbsent(key, Watch::new);
+        if (watch.watchers.isEmpty()) {
+            if (4L * byClosing.size() > 5L * byKey.size()) {
+                byClosing.removeIf(other -> other.watchers.isEmpty());
+            }
+            byClosing.add(watch);
             keysInSlot[slotOf(key.bodyHash().word0())]++;
         }
-        watchers.add(watcher);
+        return watcher.open.add(watch) && watch.watchers.add(watcher);
     }
 
-    void remove(TransactionKey key, ConnectionWatches watcher) {
-        List<ConnectionWatches> watchers = byKey.get(key);
-        if (watchers != null && watchers.remove(watcher) && watchers.isEmpty()) {
-            removeAll(key);
+    /** Ends all the watches of a connection. */
+    void remove(ConnectionWatches watcher) {
+        for (Watch watch : watcher.open) {
+            watch.watchers.remove(watcher);
+            if (watch.watchers.isEmpty()) {
+                removeAll(watch.key);
+            }
         }
     }
 
+    /** Ends the watch of this key, if there is one, and returns its watchers. */
     List<ConnectionWatches> removeAll(TransactionKey key) {
-        List<ConnectionWatches> watchers = byKey.remove(key);
-        if (watchers == null) {
+        Watch watch = byKey.remove(key);
+        if (watch == null) {
             return List.of();
         }
         keysInSlot[slotOf(key.bodyHash().word0())]--;
+        List<ConnectionWatches> watchers = List.copyOf(watch.watchers);
+        watchers.forEach(watcher -> watcher.open.remove(watch));
+        watch.watchers.clear();
         return watchers;
     }
 
-    /** Returns every key among these results that is watched, and a few that are not. */
-    List<TransactionKey> candidatesAmong(PackedResults results) {
-        var candidates = new ArrayList<TransactionKey>();
-        for (int position = 0; position < results.count(); position++) {
+    /** Ends the watch of each of these results, and makes the result due to its watchers. */
+    void concludeAmong(PackedResults results) {
+        for (int position = 0; position < results.count() && !isEmpty(); position++) {
             if (keysInSlot[slotOf(results.bodyHash(position).word0())] > 0) {
-                candidates.add(results.get(position).key());
+                long place = new ResultLocation(results.height(), position).pack();
+                removeAll(results.get(position).key()).forEach(watcher -> watcher.due.add(place));
             }
         }
-        return candidates;
     }
 
     private static int slotOf(long hashWord) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 
 /** Tells clients the outcomes of the transactions that they watch, with proofs. */
 final class WatchServer {
@@ -25,6 +26,9 @@ final class WatchServer {
 
     /** All members share this rate, which is over twice what the ledger can run. A key may need a proof at once. */
     private static final int KEYS_PER_SECOND = 8 * WATCHES_PER_MEMBER;
+
+    /** One block's results may fill a link. The rest follow after this long, or else with the next seal or tick. */
+    private static final long RESUME_MILLIS = 10;
 
     private final NodeIdentity identity;
     private final Host host;
@@ -64,8 +68,7 @@ final class WatchServer {
         for (TransactionKey key : keys) {
             if (!readView.ledger().windowsAreLent()) {
                 answerOrWatch(watcher, key);
-            } else if (watcher.open.add(key)) {
-                open.add(key, watcher);
+            } else if (open.add(key, watcher)) {
                 deferred.add(key);
             }
         }
@@ -84,7 +87,7 @@ final class WatchServer {
     void disconnected(ClientId client) {
         ConnectionWatches watcher = watchers.remove(client);
         if (watcher != null) {
-            watcher.open.forEach(key -> open.remove(key, watcher));
+            open.remove(watcher);
             quota.charge(client.member(), -watcher.charged);
         }
     }
@@ -104,11 +107,13 @@ final class WatchServer {
         }
     }
 
+    /** This needs no id window, so it can be done while the next block is being applied. */
     void ran(ExecutedBlock block) {
-        if (!open.isEmpty()) {
-            open.candidatesAmong(block.results()).forEach(this::reevaluate);
-        }
-        while (!open.isEmpty() && isClosed(open.firstKey())) {
+        open.concludeAmong(block.results());
+    }
+
+    void concludeClosed() {
+        while (open.mayHaveClosed(this::isClosed) && isClosed(open.firstKey())) {
             reevaluate(open.firstKey());
         }
     }
@@ -131,7 +136,7 @@ final class WatchServer {
         IdStatus idStatus = window.statusOf(key);
         if (idStatus instanceof IdStatus.Ran || isClosed(key)) {
             watcher.conclude(key, idStatus);
-        } else if (watcher.open.add(key)) {
+        } else {
             open.add(key, watcher);
         }
     }
@@ -167,6 +172,13 @@ final class WatchServer {
                 return;
             }
             host.network().send(watcher.client, new ClientMessage.Outcomes(sealed.seal(), blocks));
+            if (!watcher.due.isEmpty() && !host.network().hasRoom(watcher.client)) {
+                host.clock()
+                        .after(
+                                RESUME_MILLIS,
+                                () -> Optional.ofNullable(watchers.get(watcher.client))
+                                        .ifPresent(still -> serve(still, false)));
+            }
         }
     }
 

@@ -7,7 +7,8 @@ import granary.protocol.crypto.Hash;
 import java.util.Comparator;
 
 /** Identifies one transaction by its origin, id and body hash, which is all that a query for its outcome needs. */
-public record TransactionKey(long origin, TransactionId id, Hash bodyHash) implements Encodable {
+public record TransactionKey(long origin, TransactionId id, Hash bodyHash)
+        implements Encodable, Comparable<TransactionKey> {
     /**
      * The id comes first, so keys sort by the time at which they close. Unlike a hash map, a map in this order cannot
      * be slowed by crafted keys.
@@ -24,6 +25,11 @@ public record TransactionKey(long origin, TransactionId id, Hash bodyHash) imple
 
     public boolean sharesIdWith(TransactionKey other) {
         return origin == other.origin && id.equals(other.id);
+    }
+
+    @Override
+    public int compareTo(TransactionKey other) {
+        return BY_CLOSING.compare(this, other);
     }
 
     @Override
