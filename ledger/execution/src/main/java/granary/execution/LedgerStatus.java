@@ -42,6 +42,9 @@ record LedgerStatus(
     }
 
     private String describeRepair() {
+        if (repair.lacksRoom()) {
+            return ", and its heap has no room to replay them";
+        }
         OptionalLong replayed = repair.replayHeight();
         return replayed.isPresent() ? ", and it has replayed " + replayed.getAsLong() + " blocks for them" : "";
     }

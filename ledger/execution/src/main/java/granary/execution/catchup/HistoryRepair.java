@@ -58,6 +58,7 @@ public final class HistoryRepair {
     private NodeIdentity identity;
     private long waitedMillis;
     private long tickMillis;
+    private boolean lacksRoom;
 
     /** The function makes the ledger at height 0 from a layout seed. It runs as a task. */
     public HistoryRepair(
@@ -100,7 +101,8 @@ public final class HistoryRepair {
 
     /** Gives up a replay whose ledger the heap has no room for. What it has stored stays, and the peers are still asked. */
     public void stopUnless(Predicate<Optional<LedgerSize>> hasRoom) {
-        if (!hasRoom.test(Optional.ofNullable(replay).flatMap(BackgroundReplay::size))) {
+        lacksRoom = !hasRoom.test(Optional.ofNullable(replay).flatMap(BackgroundReplay::size));
+        if (lacksRoom) {
             if (replay != null) {
                 LOG.warn(
                         "The heap has no room to replay history beyond block {}. Restart this node with more memory.",
@@ -108,6 +110,10 @@ public final class HistoryRepair {
             }
             stop();
         }
+    }
+
+    public boolean lacksRoom() {
+        return lacksRoom;
     }
 
     public void stop() {
