@@ -1,5 +1,7 @@
 # Recovery from the executors' logs, and storage under a fork
 
+The joint recovery that this describes has been replaced by [a change of epoch](epoch-recovery.md).
+
 ## The problem
 
 Only orderers kept blocks. If two thirds of them lost their disks, the survey could at best show that nothing was missing, and otherwise the ledger was halted for good ([B40](bugs/B40-restore-from-backups.md)).
@@ -15,7 +17,7 @@ Executors now sync each block and echo it before any of them attests it. This en
 | **The block on which nine intact logs end** | Chosen. Executors fetch what their peers echo, so honest logs converge by themselves. Nine echoers and nine answerers share five, so the base extends all that was attested, and five honest executors serve it. No walk is needed |
 
 The base must have a finalization of its own, since an orderer's head always has one. So executors echo only such blocks.
-A wiped executor must not count: with all logs lost, nine would agree on block 0. `spec/check survey-of-lost-logs` prints that run.
+A wiped executor must not count: with all logs lost, nine would agree on block 0. `spec/check base-of-lost-logs` prints that run.
 
 ## Going on from it
 

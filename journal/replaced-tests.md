@@ -1286,3 +1286,16 @@ No second reader has checked these yet.
 The spare's window grew from 16,384 to 28,672, and a block's weight now follows the capacity. Three tests pinned the old sizes, and pin the new ones as exactly.
 `BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` expects 14,000 and 18,000 of the same 32,000. `ReservationTest.blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom`
 fills the window with two blocks. `BlockBudgetTest` checks a block's cap at four capacities.
+## The joint recovery
+
+It was replaced by [a change of epoch](epoch-recovery.md). No second reader has checked this table yet.
+
+| Deleted or changed | Now |
+|---|---|
+| Ordering's `RestoreFromBackupsTest` | The testbed's, with real executors and all checkers. Its two sweeps of lost disks are one with two losses, on the same 30 seeds. It held every *final* block when more than f disks were whole. The promise is now every *attested* one |
+| Its cases on stale, missing and abandoned reports | `RecoveryTest`: rival rounds, a second wipe, a copy of a disk with a listed nonce, flawed plans |
+| `NamedBlockStandsTest`, and the planted bug `recovery-keeps-old-certificates` | No certificate or vote counts in the next epoch. `everyOrderersCopyOfANotarizedBlockMayBeLost`, and `RecoveryTest`'s orderers that finalized above the base. Its four hand-made disks have no exact counterpart |
+| `EnteringTest`'s two joint recoveries | `RecoveryTest.itWorksInALaterEpochWithAVacantSeat…` |
+| `InterruptedRecoveryTest`, `RestoredFolderReportTest`, three cases of `VoteMarkFileTest`, one of `NodeConfigTest` | The notes, guards and stand-in marks are gone. `everyNodeMayLosePowerAtEachStep` and `aBackupWithBlocksThatWereGivenUp…` test what they were for |
+| `AllOrderersWipedTest`, `RestoredOrderersTest`, `OrderingFailuresIT`, `CeremonyIT` | The same faults, with the new steps. The fork of `OrderingFailuresIT` is now recovered from too. After an abandoned recovery, orderers may be below the last block, since they no longer jump to it |
+| `GivenUpBranchTest`'s second case | A late executor can no longer cause a rival branch, so orderers now grow one above a second stop's base |

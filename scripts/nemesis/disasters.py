@@ -1,7 +1,5 @@
 """A whole layer loses its disks at once, under load. No saved transfer may be lost, and the ledger must go on."""
 
-import shutil
-import signal
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -59,25 +57,8 @@ class Disasters:
             self.recorder.note("disk", node=node, how="wipe", detail="data" if has_mark else "data and mark")
 
     def recover(self) -> None:
-        """The steps of docs/operations.md. The last of them destroys the orderers' backups."""
+        """The orderers' backups stay, since one from before a recovery is an old disk like any other."""
         network = self.network
-        # An orderer loses its directory with its mark, and the survey refuses a report from an earlier epoch.
-        epoch = max(network.metric(node, "epoch") or 0 for node in network.nodes)
-        self.demand("wiped orderers start", lambda: all(network.metric(node, "epoch") == epoch for node in self.orderers))
-        reports, survey = [network.out / f"report-{node.replace(':', '-')}.json" for node in self.orderers], network.out / "survey.json"
-        for node in self.orderers:
-            network.processes[node].stop(signal.SIGTERM)
-        for node, report in zip(self.orderers, reports):
-            self.operate("report", "--config", network.home(node) / "node.toml", "--out", report)
-        self.demand("the survey ends", lambda: bool(network.granary("node", "survey", "--out", survey, *reports)[0] == 0))
-        for node in self.orderers:
-            self.operate("recover", "--config", network.home(node) / "node.toml", "--survey", survey, *reports)
-            while self.nemesis.copies[node]:
-                shutil.rmtree(self.nemesis.copies[node].pop())
-        self.start(self.orderers)
-        for file in (*reports, survey):
-            file.unlink(missing_ok=True)
-
-    def operate(self, *words: object) -> None:
-        code, printed = self.network.granary("node", *words)
-        self.recorder.note("step", check="disaster-loses-nothing", story="recovery", what=words[0], got=code, lawful=[0], evidence=str(printed)[:500])
+        self.demand("wiped orderers start", lambda: all(network.ask_operator_port(node, "/ready")[0] for node in self.orderers))
+        code, printed = network.granary("amend", "--recover")
+        self.recorder.note("step", check="disaster-loses-nothing", story="recovery", what="amend --recover", got=code, lawful=[0], evidence=str(printed)[:500])

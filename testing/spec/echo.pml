@@ -32,8 +32,8 @@
 #ifndef CONFIRMING
 #define CONFIRMING 3    /* n - f */
 #endif
-#ifndef SURVEYED
-#define SURVEYED 3      /* n - f */
+#ifndef REPORTING
+#define REPORTING 3      /* n - f */
 #endif
 #ifndef VOUCHING
 #define VOUCHING 2      /* f + 1 */
@@ -103,12 +103,12 @@ bool deleted;
 #define mayDelete(b) (isSealed(b) && extends(followed, b))
 #endif
 
-#ifdef BREAK_SURVEY_ONLY_INTACT
+#ifdef BREAK_BASE_ONLY_INTACT
 #define names(x, b) (x < HONEST && synced[x] == b)
 #else
 #define names(x, b) (x < HONEST && synced[x] == b && !lost[x])
 #endif
-#define maybeBase(b) (LIARS + names(0, b) + names(1, b) + names(2, b) + names(3, b) >= SURVEYED)
+#define maybeBase(b) (LIARS + names(0, b) + names(1, b) + names(2, b) + names(3, b) >= REPORTING)
 
 #define promise(name, condition) name = (condition); assert(name)
 
@@ -156,8 +156,8 @@ end:
     :: d_step { !deleted && !extends(followed, A1) && b != A1 && mayDelete(b) -> \
         printf("the holder deletes its piece\n"); deleted = true; promise(pieceKept, !has(attested, A1)) }
 
-#define survey(b) \
-    :: d_step { maybeBase(b) -> printf("the survey finds block %d\n", b); \
+#define recover(b) \
+    :: d_step { maybeBase(b) -> printf("the recovery finds block %d\n", b); \
         promise(nothingGivenUp, (attested & ~withAncestors(b)) == 0) }
 
 #ifndef ONLY_FORKS
@@ -167,7 +167,7 @@ end:
 #ifndef ONLY_RECOVERY
     holderSteps(A1) holderSteps(B1) holderSteps(A2) holderSteps(B2)
 #endif
-    survey(ROOT) survey(A1) survey(B1) survey(A2) survey(C2) survey(B2)
+    recover(ROOT) recover(A1) recover(B1) recover(A2) recover(C2) recover(B2)
     od
 }
 #endif

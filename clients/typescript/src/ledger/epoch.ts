@@ -5,11 +5,11 @@ import { type Committee, checkQuorum } from '../crypto/quorum.ts';
 import { holds, ProofError } from '../errors.ts';
 import {
   BlockHeader,
+  BlockInRound,
   Charter,
   epochOfView,
   Handover,
   Opening,
-  OpeningEcho,
   type Seats,
   type Terms,
   VIEWS_PER_EPOCH,
@@ -27,6 +27,7 @@ const STATEMENT_KINDS = {
   claims: 11,
   charter: 12,
   openingEcho: 15,
+  adoption: 19,
 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
@@ -89,7 +90,7 @@ export class Epoch {
 
   /** Verifies the handover that ends this epoch, and returns the next. */
   next(handover: ValueOf<typeof Handover>): Epoch {
-    const { header, opening, vote } = handover;
+    const { header, opening, decision } = handover;
     const block = hashOf('blockHeader', BlockHeader, header);
     holds(
       header.view === BigInt(opening.charter.epoch) * VIEWS_PER_EPOCH &&
@@ -97,18 +98,26 @@ export class Epoch {
       'malformed',
     );
     const charterHash = this.#checkAmendment(opening, header.timeMillis);
-    holds(epochOfView(header.parentView) === this.number && vote.view > header.parentView, 'broken-chain');
-    holds(vote.choice === 'finalize' && vote.block === block, 'not-finalized');
-    holds(
-      epochOfView(vote.view) === this.number &&
-        header.height > this.opening.height &&
-        header.timeMillis > this.opening.timeMillis,
-      'wrong-epoch',
-    );
-    checkQuorum(this.ordering, this.bytesToSign('vote', Vote, vote), handover.orderers);
-    const echo = this.#first.bytesToSign('openingEcho', OpeningEcho, { round: 0, block });
+    holds(epochOfView(header.parentView) === this.number, 'broken-chain');
+    holds(header.height > this.opening.height && header.timeMillis > this.opening.timeMillis, 'wrong-epoch');
+    const decided = { round: 'vote' in decision ? 0 : decision.round, block };
+    if ('vote' in decision) {
+      const { vote, orderers } = decision;
+      holds(vote.view > header.parentView, 'broken-chain');
+      holds(vote.choice === 'finalize' && vote.block === block, 'not-finalized');
+      holds(epochOfView(vote.view) === this.number, 'wrong-epoch');
+      checkQuorum(this.ordering, this.bytesToSign('vote', Vote, vote), orderers);
+    } else {
+      checkQuorum(this.#governors(), this.#first.bytesToSign('adoption', BlockInRound, decided), decision.members);
+    }
+    const echo = this.#first.bytesToSign('openingEcho', BlockInRound, decided);
     checkQuorum(allButFaulty(this.#terms.execution), echo, handover.executors);
     return new Epoch(charterHash, header, opening.charter.terms, this.#first, toHex(encode(Handover, handover)));
+  }
+
+  #governors(): Committee {
+    const keys = this.#terms.members.map((member) => member.governanceKey);
+    return { keys, quorum: Math.floor((2 * keys.filter((key) => key !== NO_KEY).length) / 3) + 1 };
   }
 
   #checkAmendment({ charter, members }: ValueOf<typeof Opening>, timeMillis: number): Hex {
@@ -118,10 +127,8 @@ export class Epoch {
       charter.previousOpening === hashOf('blockHeader', BlockHeader, this.opening);
     holds(isNext && timeMillis <= charter.deadlineMillis, 'bad-charter');
     const charterHash = hashOf('charter', Charter, charter);
-    const keys = this.#terms.members.map((member) => member.governanceKey);
-    const quorum = Math.floor((2 * keys.filter((key) => key !== NO_KEY).length) / 3) + 1;
     try {
-      checkQuorum({ keys, quorum }, this.#first.bytesToSign('charter', hash, charterHash), members);
+      checkQuorum(this.#governors(), this.#first.bytesToSign('charter', hash, charterHash), members);
     } catch (error) {
       throw error instanceof ProofError ? new ProofError('bad-charter') : error;
     }

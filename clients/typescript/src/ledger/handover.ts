@@ -6,6 +6,7 @@ import {
   hash,
   i32,
   i64,
+  type Layout,
   list,
   oneOf,
   publicKey,
@@ -66,13 +67,30 @@ export const Charter = struct({
 
 export const Opening = struct({ charter: Charter, members: Signatures, carried: bytes(i32) });
 
-export const OpeningEcho = struct({ round: i32, block: hash });
+/** What an executor echoes, and what a member adopts. */
+export const BlockInRound = struct({ round: i32, block: hash });
+
+const Kind = oneOf('kind of handover', 1, ['ordered', 'adopted']);
+const Ordered = struct({ vote: Vote, orderers: Signatures });
+const Adopted = struct({
+  round: checked(i32, (round) => round > 0, "a recovery's rounds begin at 1"),
+  members: Signatures,
+});
+
+/** Who chose an opening block: the orderers, or the members in a round of a recovery. */
+export type Decision = ValueOf<typeof Ordered> | ValueOf<typeof Adopted>;
+const Decision: Layout<Decision> = {
+  read: (input) => (Kind.read(input) === 'ordered' ? Ordered.read(input) : Adopted.read(input)),
+  write(decision, output) {
+    Kind.write('vote' in decision ? 'ordered' : 'adopted', output);
+    if ('vote' in decision) Ordered.write(decision, output);
+    else Adopted.write(decision, output);
+  },
+};
 
 export const Handover = struct({
   header: BlockHeader,
   opening: Opening,
-  kind: oneOf('kind of handover', 1, ['ordered']),
-  vote: Vote,
-  orderers: Signatures,
+  decision: Decision,
   executors: Signatures,
 });

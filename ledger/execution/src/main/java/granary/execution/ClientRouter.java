@@ -1,6 +1,7 @@
 package granary.execution;
 
 import granary.execution.chain.LogServer;
+import granary.execution.chain.RecoveryRounds;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.protocol.genesis.ClientId;
@@ -19,6 +20,7 @@ record ClientRouter(
         EarlyWatches earlyWatches,
         OperatorRequestHandler operators,
         LogServer logServer,
+        RecoveryRounds recovery,
         Supplier<Optional<Replica>> replica) {
     void route(ClientId client, Message message) {
         switch (message) {
@@ -39,6 +41,8 @@ record ClientRouter(
                 withReplica(current -> current.indexServer().ask(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
             case OperatorMessage.LastFinalRequest request -> logServer.onLastFinalRequest(client, request);
+            case OperatorMessage.StopRequest request -> recovery.onStop(client, request);
+            case OperatorMessage.AdoptRequest request -> recovery.onAdopt(client, request);
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);
             default -> monitor.blame(client, Fault.UNEXPECTED_MESSAGE);
         }

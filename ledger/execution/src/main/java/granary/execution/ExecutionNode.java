@@ -149,7 +149,7 @@ public final class ExecutionNode implements NodeMachine {
         Supplier<Optional<Replica>> running = () -> Optional.ofNullable(replica);
         nodes = new NodeRouter(
                 host, epoch.timing(), chain, supply, attestor, stateSyncClient, repair, voidBatches, running);
-        clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), running);
+        clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), chain.recovery(), running);
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
 

@@ -2,6 +2,7 @@ package granary.ordering;
 
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.ChainScrubber;
+import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.WriteCoalescingDisk;
 import granary.ordering.consensus.NewcomerSync;
 import granary.ordering.consensus.Simplex;
@@ -20,6 +21,8 @@ import granary.protocol.message.ChainMessage.HeadersRequest;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.OperatorMessage.NonceGiven;
+import granary.protocol.message.OperatorMessage.StopRequest;
 import granary.protocol.message.OrderingMessage.HistoryRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -62,7 +65,7 @@ public final class OrderingNode implements NodeMachine {
      * Fencing more than f nodes at once halts ordering.
      */
     public static Writes forceFence(Epoch epoch, NodeId node) {
-        return VoteSigner.loss(epoch, node);
+        return VoteSigner.loss(epoch, node).delete(OrderingTable.NONCE.key());
     }
 
     @Override
@@ -110,6 +113,8 @@ public final class OrderingNode implements NodeMachine {
             case HistoryRequest request
             when sender.principal() instanceof NodeId seat && seat.layer() == Layer.ORDERING ->
                 server.onHistoryRequest(sender, request);
+            case StopRequest request ->
+                voteSigner.giveNonce(nonce -> host.network().send(sender, new NonceGiven(request.request(), nonce)));
             case EvidenceRequest request -> evidence.onRequest(sender, request);
             default -> role.receive(sender, message);
         }

@@ -76,8 +76,7 @@
  * A snapshot of the whole machine takes the vote mark back too. If no peer can show a lost vote, the node is then one of
  * the f faults until the chain has passed those votes; an operator who knows of it calls for
  * {@link granary.ordering.OrderingNode#forceFence}. More than f disks lost at once
- * halt ordering until the operators make a {@code JointRecovery}, which needs f + 1 whole disks or a {@code FinalitySurvey}
- * of the executors' logs.
+ * halt ordering until the members begin a new epoch by a recovery.
  * The deadline allows for messages of four seconds, so a network much slower than that finalizes nothing, and its
  * orderers then say that they are not ready.
  */

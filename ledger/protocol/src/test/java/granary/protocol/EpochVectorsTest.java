@@ -32,6 +32,8 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.Signed;
+import granary.protocol.recovery.Adoption;
+import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.state.Absence;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.state.Receipt;
@@ -77,6 +79,7 @@ class EpochVectorsTest {
         proofs(GENESIS, "", "first second");
         proofs(first.epoch(), "first", "first second");
         proofsWithoutTheNextHandover();
+        recoveries();
 
         assertThat(rows).allSatisfy(row -> {
             if (!row.query().equals("payment")) {
@@ -180,6 +183,48 @@ class EpochVectorsTest {
                 "unproven",
                 "first",
                 handover(first.epoch(), opening(first.epoch(), signedByFirst(1, GENESIS, next.charter()))));
+    }
+
+    private void recoveries() {
+        Verifier three =
+                VERIFIER.after(List.of(named.get("three-members"))).orThrow().value();
+        Epoch epoch = three.epoch();
+        Charter charter = agreed(three, epoch.terms()).charter();
+        Block block = Block.recoveryAfter(three.opening(), signedByFirst(3, epoch, charter), List.of(charter.hash()));
+        Block unagreed =
+                Block.recoveryAfter(three.opening(), signedByFirst(2, epoch, charter), List.of(charter.hash()));
+        Handover real = recovered(epoch, block, 3, 3);
+        var otherRound = new OpeningEcho(0, block.digest());
+
+        add("recovered", "2", "three-members", real);
+        add("recovered-by-just-two-thirds", "unproven", "three-members", recovered(epoch, block, 2, 3));
+        add("recovered-with-too-few-echoes", "unproven", "three-members", recovered(epoch, block, 3, 2));
+        add("recovered-without-consent", "unproven", "three-members", recovered(epoch, unagreed, 3, 3));
+        add(
+                "recovered-with-echoes-of-another-round",
+                "unproven",
+                "three-members",
+                new Handover(block, real.decision(), signedBy(epoch, Layer.EXECUTION, 3, otherRound)));
+        add(
+                "recovered-with-another-blocks-adoption",
+                "unproven",
+                "three-members",
+                new Handover(block, recovered(epoch, unagreed, 3, 3).decision(), real.echoes()));
+    }
+
+    private static Handover recovered(Epoch epoch, Block block, int members, int executors) {
+        var plan =
+                new RecoveryPlan(new Adoption(block, 7, CommitteeSignatures.NONE), List.of(), CommitteeSignatures.NONE);
+        for (int member = 0; member < members; member++) {
+            plan = plan.signedBy(
+                    epoch,
+                    member,
+                    EpochSamples.signerOf(epoch.members().get(member).governanceKey()));
+        }
+        return new Handover(
+                block,
+                plan.adoption().decision(),
+                signedBy(epoch, Layer.EXECUTION, executors, new OpeningEcho(7, block.digest())));
     }
 
     private void rivals() {

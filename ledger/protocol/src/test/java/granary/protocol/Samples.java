@@ -44,6 +44,10 @@ import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.recovery.Adoption;
+import granary.protocol.recovery.LogReport;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.protocol.recovery.Stop;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
@@ -243,6 +247,15 @@ public final class Samples {
                 new MembershipMessage.EpochRequest(2),
                 new MembershipMessage.EpochConfirmed(2),
                 new OperatorMessage.RootsRequest(4, 0),
+                new OperatorMessage.StopRequest(8, new Stop(Hash.ZERO, 2, CommitteeSignatures.NONE), 7),
+                new OperatorMessage.NonceGiven(8, BLOCK_1.digest()),
+                new OperatorMessage.Reported(8, recoveryPlan().reports().getFirst(), null, CommitteeSignatures.NONE),
+                new OperatorMessage.Reported(
+                        8,
+                        recoveryPlan().reports().getFirst(),
+                        recoveryPlan().adoption().block(),
+                        recoveryPlan().earlier()),
+                new OperatorMessage.AdoptRequest(9, recoveryPlan()),
                 new OperatorMessage.LastFinalRequest(6),
                 new OperatorMessage.LastFinal(6, 7, Hash.ZERO, true),
                 new OperatorMessage.Roots(4, List.of(attestation)),
@@ -388,5 +401,13 @@ public final class Samples {
                                 "127.0.0.1",
                                 7000 + 300 * layer.ordinal() + index))
                         .toList());
+    }
+
+    private static RecoveryPlan recoveryPlan() {
+        Block opening = Block.recoveryAfter(BLOCK_1.header(), MembershipSamples.AMENDMENT, List.of(Hash.ZERO));
+        CommitteeSignatures members = MembershipSamples.AMENDMENT.signatures();
+        var report = new LogReport(Hash.ZERO, 2, BLOCK_1.header(), true, 1, opening.digest());
+        return new RecoveryPlan(
+                new Adoption(opening, 2, members), List.of(signed(NodeId.execution(0), report)), members);
     }
 }

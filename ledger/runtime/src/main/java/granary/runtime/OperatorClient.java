@@ -4,6 +4,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.charter.Amendment;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.SignedAddress;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
@@ -15,18 +16,24 @@ import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage.AdoptRequest;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.message.OperatorMessage.LastFinalRequest;
+import granary.protocol.message.OperatorMessage.NonceGiven;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
+import granary.protocol.message.OperatorMessage.Reported;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.message.OperatorMessage.RootsRequest;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.message.OperatorMessage.StatusRequest;
+import granary.protocol.message.OperatorMessage.StopRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.protocol.recovery.Stop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,6 +139,21 @@ public final class OperatorClient implements AutoCloseable {
                 .thenApply(Ancestors::segment);
     }
 
+    /** Stops an executor, and asks for its report on the block nearest to that height. */
+    public CompletableFuture<Reported> report(NodeId executor, Stop stop, long height, Duration timeout) {
+        return ask(executor, request -> new StopRequest(request, stop, height), Reported.class, timeout);
+    }
+
+    /** Asks an orderer, or a newcomer to ordering, for the nonce by which a recovery clears it of any loss. */
+    public CompletableFuture<Hash> nonce(Peer orderer, Stop stop, Duration timeout) {
+        return ask(orderer, request -> new StopRequest(request, stop, 0), NonceGiven.class, timeout)
+                .thenApply(NonceGiven::nonce);
+    }
+
+    public CompletableFuture<Reported> adopt(NodeId executor, RecoveryPlan plan, Duration timeout) {
+        return ask(executor, request -> new AdoptRequest(request, plan), Reported.class, timeout);
+    }
+
     public CompletableFuture<EvidenceItem> evidence(NodeId node, int index, Duration timeout) {
         return ask(node, request -> new EvidenceRequest(request, index), EvidenceItem.class, timeout);
     }
@@ -187,6 +209,8 @@ public final class OperatorClient implements AutoCloseable {
                 case Tip tip -> answer(sender, tip.nonce(), message);
                 case Ancestors _ -> answer(sender, blockRequestAt(sender), message);
                 case LastFinal seen -> answer(sender, seen.request(), message);
+                case Reported reported -> answer(sender, reported.request(), message);
+                case NonceGiven given -> answer(sender, given.request(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);
                 case MembershipMessage.AmendAnswer answer -> answer(sender, answer.request(), message);
                 default -> host.network().unwanted(sender);

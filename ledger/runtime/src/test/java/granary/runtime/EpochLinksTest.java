@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -217,8 +218,8 @@ class EpochLinksTest {
         var finalization = new VoteCertificate(vote, CommitteeSignatures.of(signatures));
         net.genesis.execution().nodes().stream()
                 .map(probes::get)
-                .forEach(executor ->
-                        executor.run(() -> executor.host.membership().echo(opening, finalization)));
+                .forEach(executor -> executor.run(
+                        () -> executor.host.membership().echo(opening, new Decision.Ordered(finalization))));
         probes.values().forEach(probe -> awaitEpoch(probe, 1));
         return newcomer;
     }

@@ -164,53 +164,6 @@ class VoteMarkFileTest {
         }
     }
 
-    @Test
-    void replacingAnOldCopysMarkOutlastsARebootAndLeavesTheOriginalCurrent() throws IOException {
-        mark().write(new Stamp(-77, 4));
-        NodeFiles copy = copy();
-        mark().write(STAMP);
-
-        copy.voteMark(network, ORDERER).readOrReplace(new Stamp(9, 0), new Stamp(9, 1));
-        mark().readOrReplace(new Stamp(9, 0), new Stamp(9, 2));
-
-        assertThat(mark().read()).isEqualTo(STAMP);
-        deleteNotes();
-        assertThat(copy.voteMark(network, ORDERER).read()).isEqualTo(new Stamp(9, 1));
-    }
-
-    @Test
-    void replacingACopysMissingMarkLeavesTheOriginalCurrentEvenAfterAReboot() throws IOException {
-        mark().write(STAMP);
-        NodeFiles copy = copy();
-        for (int boot = 0; boot < 2; boot++) {
-            Files.delete(copy.voteMarkFile(ORDERER));
-            var fresh = new Stamp(boot, 0);
-
-            assertThat(copy.voteMark(network, ORDERER).readOrReplace(fresh, new Stamp(9, 1)))
-                    .isEqualTo(fresh);
-
-            assertThat(copy.voteMark(network, ORDERER).read()).isEqualTo(fresh);
-            assertThat(mark().read()).isEqualTo(STAMP);
-            deleteNotes();
-        }
-    }
-
-    @Test
-    void replacedMissingMarkIsNotOldBesideAnEarlierBuildsNote() throws IOException {
-        VoteMarkFile.create(file(), network, ORDERER);
-        Path earlier = noteOfAnEarlierBuild();
-        try {
-            Files.write(earlier, new LayoutWriter().i64(7).toArray());
-            Files.delete(file());
-
-            mark().readOrReplace(STAMP, new Stamp(9, 1));
-
-            assertThat(mark().read()).isEqualTo(STAMP);
-        } finally {
-            Files.delete(earlier);
-        }
-    }
-
     /** After a reboot, a folder stands for another user's file, since the node can neither write nor delete either. */
     @Test
     void nobodyWhoSawTheMachinesNoteInAnEarlierBootCanTakeItsPlace() throws IOException {

@@ -7,6 +7,7 @@ import granary.cli.operate.DownCommand;
 import granary.cli.operate.GatewayCommand;
 import granary.cli.operate.InspectCommand;
 import granary.cli.operate.NodeCommand;
+import granary.cli.operate.RecoveryCommand;
 import granary.cli.operate.StatusCommand;
 import granary.cli.operate.UpCommand;
 import granary.cli.operate.UpgradeCommand;
@@ -73,6 +74,7 @@ public final class Granary extends BaseCommand {
             GatewayCommand.class,
             CeremonyCommand.class,
             CharterCommand.class,
+            RecoveryCommand.class,
             AmendCommand.class,
             UpgradeCommand.class,
             TransferCommand.class,

@@ -76,8 +76,8 @@ class CeremonyIT {
                 .hasSize(MEMBERS.size())
                 .extracting(node -> node.get("state").asString())
                 .isSubsetOf("ready", "refilling");
-        halfTheOrderersLoseTheirDisksAndAllRecoverJointly();
-        threeOrderersLoseDataOrMarksAndAllRecoverAfterASurvey();
+        halfTheOrderersLoseTheirDisks();
+        threeOrderersLoseDataOrMarks();
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
                 .isEqualTo("settled");
         assertThat(granary("audit --timeout 150 --dir ~/mill").get("ok").asBoolean())
@@ -173,7 +173,7 @@ class CeremonyIT {
         assertThat(diskLosses(awaitReady().get(orderer.index()))).isOne();
     }
 
-    private void halfTheOrderersLoseTheirDisksAndAllRecoverJointly() throws IOException, InterruptedException {
+    private void halfTheOrderersLoseTheirDisks() throws IOException, InterruptedException {
         List<NodeId> orderers = IntStream.range(0, 4).mapToObj(NodeId::ordering).toList();
         List<NodeId> lost = orderers.subList(0, 2);
         for (NodeId orderer : lost) {
@@ -184,9 +184,6 @@ class CeremonyIT {
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
                 .isEqualTo("settled");
         awaitReady();
-        granary(onOrderer("report", orderers.getLast()) + " --out ~/early.json", ExitCode.BAD_INPUT);
-
-        var reports = new StringBuilder();
         for (NodeId orderer : orderers) {
             stop(orderer);
             if (lost.contains(orderer)) {
@@ -196,38 +193,24 @@ class CeremonyIT {
             if (orderer.equals(lost.getLast())) {
                 DiskImage.delete(home(orderer).resolve("mark"));
             }
-            String file = " ~/report-" + orderer.index() + ".json";
-            assertThat(granary(onOrderer("report", orderer) + " --out" + file)
-                            .get("whole")
-                            .asBoolean())
-                    .isEqualTo(!lost.contains(orderer));
-            reports.append(file);
-        }
-        granary(onOrderer("recover", lost.getFirst()) + " ~/report-0.json ~/report-3.json", ExitCode.BAD_INPUT);
-        for (NodeId orderer : orderers) {
-            granary(onOrderer("recover", orderer) + reports);
             start(orderer);
         }
-
-        awaitReady();
-        reportsDoNotFitTheSameLossAgain(lost.getLast(), reports.toString());
+        recover("first");
+        aPlanDoesNotClearTheSameLossAgain(lost.getLast());
     }
 
-    private void reportsDoNotFitTheSameLossAgain(NodeId orderer, String reports)
-            throws IOException, InterruptedException {
+    private void aPlanDoesNotClearTheSameLossAgain(NodeId orderer) throws IOException, InterruptedException {
         stop(orderer);
         DiskImage.delete(home(orderer).resolve("mark"));
         DiskImage.delete(home(orderer).resolve("data"));
         DiskImage.copy(home(orderer).resolve("backup"), home(orderer).resolve("data"));
-
-        granary(onOrderer("recover", orderer) + reports, ExitCode.BAD_INPUT);
-
         start(orderer);
-        awaitReady();
+        granary("recovery enact ~/first-plan.json --dir ~/mill");
+        assertThat(diskLosses(awaitReady().get(orderer.index()))).isPositive();
     }
 
     /** The first two go back to their backups, and the third loses only its mark. */
-    private void threeOrderersLoseDataOrMarksAndAllRecoverAfterASurvey() throws IOException, InterruptedException {
+    private void threeOrderersLoseDataOrMarks() throws IOException, InterruptedException {
         List<NodeId> orderers = IntStream.range(0, 4).mapToObj(NodeId::ordering).toList();
         for (NodeId orderer : orderers) {
             stop(orderer);
@@ -237,35 +220,32 @@ class CeremonyIT {
             DiskImage.copy(home(orderer).resolve("backup"), home(orderer).resolve("data"));
         }
         DiskImage.delete(home(orderers.get(2)).resolve("mark"));
-        String reports = " ~/report-0.json ~/report-1.json ~/report-2.json ~/report-3.json";
-        for (NodeId orderer : orderers) {
-            granary(onOrderer("report", orderer) + " --out ~/report-" + orderer.index() + ".json");
-        }
-        granary(onOrderer("recover", orderers.getFirst()) + reports, ExitCode.BAD_INPUT);
-        granary("node survey --dir ~/mill --out ~/early-survey.json" + reports);
-
-        DiskImage.delete(home(orderers.get(2)).resolve("mark"));
-        granary(onOrderer("report", orderers.get(2)) + " --out ~/report-2.json");
-        granary(
-                onOrderer("recover", orderers.getFirst()) + " --survey ~/early-survey.json" + reports,
-                ExitCode.BAD_INPUT);
-        granary("node survey --dir ~/mill --out ~/survey.json" + reports);
-        for (NodeId orderer : orderers) {
-            granary(onOrderer("recover", orderer) + " --survey ~/survey.json" + reports);
-        }
-        Path first = home(orderers.getFirst());
-        Files.move(first.resolve("data"), first.resolve("recovered"));
-        DiskImage.copy(first.resolve("backup"), first.resolve("data"));
-        granary(onOrderer("report", orderers.getFirst()) + " --out ~/too-old.json", ExitCode.BAD_INPUT);
-        DiskImage.delete(first.resolve("data"));
-        Files.move(first.resolve("recovered"), first.resolve("data"));
         for (NodeId orderer : orderers) {
             start(orderer);
         }
+        recover("second");
     }
 
-    private String onOrderer(String verb, NodeId orderer) {
-        return "node %s --config %s".formatted(verb, home(orderer).resolve("node.toml"));
+    /** The exchange takes no part. */
+    private void recover(String name) throws InterruptedException {
+        String stop = "~/" + name + "-stop.json";
+        String plan = "~/" + name + "-plan.json";
+        String stopping = "recovery stop %s --dir ~/mill --out %s".formatted(stop, plan);
+        String enacting = "recovery enact %s --dir ~/silo".formatted(plan);
+        agree(stop, granary("recovery draft --dir ~/mill --out " + stop), stopping);
+        granary("recovery enact --dir ~/mill " + stop, ExitCode.BAD_INPUT);
+        agree(plan, granary(stopping), enacting);
+        granary(enacting);
+        awaitReady();
+    }
+
+    private void agree(String file, JsonNode drafted, String nextStep) {
+        granary("recovery sign %s --dir ~/bank --hash 00".formatted(file), ExitCode.REFUSED);
+        for (String member : List.of("bank", "mill", "silo")) {
+            granary(nextStep, ExitCode.REFUSED);
+            granary("recovery sign %s --dir ~/%s --hash %s"
+                    .formatted(file, member, drafted.get("hash").asString()));
+        }
     }
 
     private void makeFolder(String verb, NodeId node) {

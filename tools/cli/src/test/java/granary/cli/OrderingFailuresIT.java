@@ -2,12 +2,12 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
 import granary.localnet.NodeProgram;
-import granary.localnet.NodeReport;
 import granary.member.node.NodeConfig;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
@@ -114,21 +114,8 @@ class OrderingFailuresIT {
         }
 
         start(executors.subList(1, 4));
-        start(orderers);
-        await(() -> network.status(orderers, TIMEOUT).stream().allMatch(NodeReport::hasAnswered));
-        network.stop(orderers);
-        String reports = "~/0.json ~/1.json ~/2.json ~/3.json";
-        orderers.forEach(orderer -> granary.offline(
-                        "node report --config %s --out ~/%d.json", network.configFile(orderer), orderer.index())
-                .done());
-        JsonNode survey =
-                granary.offline("node survey --out ~/survey.json %s", reports).done();
-        assertThat(survey.get("keep_stopped").valueStream().map(JsonNode::asString))
-                .containsExactly("execution:0");
-        orderers.forEach(orderer -> granary.offline(
-                        "node recover --config %s --survey ~/survey.json %s", network.configFile(orderer), reports)
-                .done());
-        start(orderers);
+        assertThat(granary.offline("amend --recover").done().get("epoch").asLong())
+                .isOne();
 
         GranaryClient newcomer = clientOf(0);
         var again = new HashMap<Transaction, CompletableFuture<Answer>>();
@@ -198,6 +185,13 @@ class OrderingFailuresIT {
                         .valueStream()
                         .map(JsonNode::asString))
                 .allMatch(node -> node.startsWith("ordering:"));
+
+        assertThat(granary.offline("amend --recover --timeout 20")
+                        .json(ExitCode.UNKNOWN)
+                        .has("epoch"))
+                .isFalse();
+        granary.offline("amend --recover --force").done();
+        assertThat(granary.run("audit").done().get("ok").asBoolean()).isTrue();
     }
 
     private List<Block> loggedChain() {

@@ -10,6 +10,7 @@ import granary.protocol.genesis.NodeId;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Derives every key of a local network from one secret. A real network's members each make and keep their own. */
@@ -91,5 +92,17 @@ public final class DemoKeys {
                         epoch.history().reversed().stream().map(since -> laterClient(member, since.number())))
                 .filter(key -> key.publicKey().equals(present))
                 .findFirst();
+    }
+
+    /** Signs with each governance key of that epoch that is a demo key. */
+    <D> D signedByAll(Epoch epoch, D draft, BiFunction<D, Signer, D> signing) {
+        D signed = draft;
+        for (int member = 0; member < epoch.members().size(); member++) {
+            Signer key = clientIn(epoch, member).orElse(null);
+            if (key != null && epoch.members().get(member).governanceKey().equals(key.publicKey())) {
+                signed = signing.apply(signed, key);
+            }
+        }
+        return signed;
     }
 }

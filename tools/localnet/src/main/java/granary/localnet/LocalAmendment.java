@@ -6,12 +6,12 @@ import granary.member.charter.AmendmentDraft;
 import granary.member.charter.MemberChange;
 import granary.member.charter.Newcomer;
 import granary.member.charter.NewestDirectory;
+import granary.member.charter.RecoverySteps;
 import granary.member.charter.TermsChange;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Charter;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.Ed25519;
-import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
@@ -31,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes every member's steps of an amendment on a running local network. If it is interrupted, the nodes go on by themselves, and
@@ -62,6 +64,7 @@ public final class LocalAmendment {
     private final Consumer<List<NodeHome>> starter;
     private final Consumer<String> progress;
     private final long deadlineMillis;
+    private @Nullable LocalRecovery recovery;
 
     /** @param timeout after which the charter lapses, unless it has been enacted */
     public LocalAmendment(
@@ -72,6 +75,11 @@ public final class LocalAmendment {
         folder = new NetworkFolder(network.dir());
         roster = network.roster();
         deadlineMillis = System.currentTimeMillis() + timeout.toMillis();
+    }
+
+    /** Makes {@link #enact} go without the orderers. It then starts those that are down. */
+    public void recoverBy(LocalRecovery way) {
+        recovery = way;
     }
 
     /** Returns once the new epoch has begun, or else with the reason for which the nodes would refuse the charter, having changed nothing. */
@@ -112,9 +120,14 @@ public final class LocalAmendment {
                     TermsChange.of(seats, capacity, participants),
                     List.copyOf(seeds.keySet()),
                     roster.directory().overtakingDeadline(deadlineMillis));
-            Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis());
+            Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis())
+                    .or(() -> draft.verifier()
+                            .recoveries()
+                            .flawIn(draft.charter())
+                            .filter(_ -> recovery != null)
+                            .flatMap(AmendmentRefusal.Reason.UNSUPPORTED::because));
             if (refusal.isEmpty()) {
-                carryOut(signedByAll(draft), seeds);
+                carryOut(network.keys().signedByAll(network.epoch(), draft, AmendmentDraft::signedWith), seeds);
             }
             return refusal;
         } catch (IOException e) {
@@ -160,6 +173,13 @@ public final class LocalAmendment {
                     .filter(seat -> next.seat(seat).key().equals(present.keyOf(seat)))
                     .toList());
         }
+        if (recovery != null) {
+            starter.accept(LocalRecovery.stoppedOrderers(network, next));
+            recovery.decide(
+                    network,
+                    draft,
+                    new RecoverySteps(network.operator(), Instant.ofEpochMilli(deadlineMillis), progress));
+        }
         boolean rekeysSelf = !next.members()
                 .get(LocalNetwork.EXCHANGE)
                 .equals(present.members().get(LocalNetwork.EXCHANGE));
@@ -203,22 +223,6 @@ public final class LocalAmendment {
                 .orElseGet(() ->
                         (network.genesis().seat(new NodeId(seat.layer(), 0)).member() + seat.index())
                                 % NetworkPlan.MEMBERS);
-    }
-
-    private AmendmentDraft signedByAll(AmendmentDraft draft) {
-        AmendmentDraft signed = draft;
-        for (int member = 0; member < network.epoch().members().size(); member++) {
-            Optional<Signer> key = network.keys().clientIn(network.epoch(), member);
-            if (key.isPresent()
-                    && network.epoch()
-                            .members()
-                            .get(member)
-                            .governanceKey()
-                            .equals(key.get().publicKey())) {
-                signed = signed.signedWith(key.get());
-            }
-        }
-        return signed;
     }
 
     private void createHome(Newcomer newcomer, byte[] seed, Directory pending) throws IOException {

@@ -3106,13 +3106,25 @@ var Charter = struct({
   terms: Terms
 });
 var Opening = struct({ charter: Charter, members: Signatures, carried: bytes(i32) });
-var OpeningEcho = struct({ round: i32, block: hash });
+var BlockInRound = struct({ round: i32, block: hash });
+var Kind = oneOf("kind of handover", 1, ["ordered", "adopted"]);
+var Ordered = struct({ vote: Vote, orderers: Signatures });
+var Adopted = struct({
+  round: checked(i32, (round) => round > 0, "a recovery's rounds begin at 1"),
+  members: Signatures
+});
+var Decision = {
+  read: (input) => Kind.read(input) === "ordered" ? Ordered.read(input) : Adopted.read(input),
+  write(decision, output) {
+    Kind.write("vote" in decision ? "ordered" : "adopted", output);
+    if ("vote" in decision) Ordered.write(decision, output);
+    else Adopted.write(decision, output);
+  }
+};
 var Handover = struct({
   header: BlockHeader,
   opening: Opening,
-  kind: oneOf("kind of handover", 1, ["ordered"]),
-  vote: Vote,
-  orderers: Signatures,
+  decision: Decision,
   executors: Signatures
 });
 
@@ -4022,7 +4034,7 @@ function isStatementCsv(text2) {
 }
 
 // src/ledger/entry.ts
-var Kind = oneOf("kind of entry", 0, [
+var Kind2 = oneOf("kind of entry", 0, [
   "transfer",
   "issue",
   "redeem",
@@ -4046,7 +4058,7 @@ var Entry = struct({
   position: i32,
   transaction: TransactionKey,
   step: u8,
-  kind: Kind,
+  kind: Kind2,
   counterparty: i64,
   amount: i64,
   heldAmount: i64,
@@ -5129,7 +5141,8 @@ var STATEMENT_KINDS = {
   displacement: 9,
   claims: 11,
   charter: 12,
-  openingEcho: 15
+  openingEcho: 15,
+  adoption: 19
 };
 var NO_KEY = ZERO_HASH;
 var RecordLimits = struct({ accounts: i32, holds: i32 });
@@ -5178,32 +5191,39 @@ var Epoch = class _Epoch {
   }
   /** Verifies the handover that ends this epoch, and returns the next. */
   next(handover) {
-    const { header, opening, vote } = handover;
+    const { header, opening, decision } = handover;
     const block = hashOf("blockHeader", BlockHeader, header);
     holds(
       header.view === BigInt(opening.charter.epoch) * VIEWS_PER_EPOCH && header.payload === hashOf("openingPayload", Opening, opening),
       "malformed"
     );
     const charterHash = this.#checkAmendment(opening, header.timeMillis);
-    holds(epochOfView(header.parentView) === this.number && vote.view > header.parentView, "broken-chain");
-    holds(vote.choice === "finalize" && vote.block === block, "not-finalized");
-    holds(
-      epochOfView(vote.view) === this.number && header.height > this.opening.height && header.timeMillis > this.opening.timeMillis,
-      "wrong-epoch"
-    );
-    checkQuorum(this.ordering, this.bytesToSign("vote", Vote, vote), handover.orderers);
-    const echo = this.#first.bytesToSign("openingEcho", OpeningEcho, { round: 0, block });
+    holds(epochOfView(header.parentView) === this.number, "broken-chain");
+    holds(header.height > this.opening.height && header.timeMillis > this.opening.timeMillis, "wrong-epoch");
+    const decided = { round: "vote" in decision ? 0 : decision.round, block };
+    if ("vote" in decision) {
+      const { vote, orderers } = decision;
+      holds(vote.view > header.parentView, "broken-chain");
+      holds(vote.choice === "finalize" && vote.block === block, "not-finalized");
+      holds(epochOfView(vote.view) === this.number, "wrong-epoch");
+      checkQuorum(this.ordering, this.bytesToSign("vote", Vote, vote), orderers);
+    } else {
+      checkQuorum(this.#governors(), this.#first.bytesToSign("adoption", BlockInRound, decided), decision.members);
+    }
+    const echo = this.#first.bytesToSign("openingEcho", BlockInRound, decided);
     checkQuorum(allButFaulty(this.#terms.execution), echo, handover.executors);
     return new _Epoch(charterHash, header, opening.charter.terms, this.#first, toHex(encode(Handover, handover)));
+  }
+  #governors() {
+    const keys = this.#terms.members.map((member) => member.governanceKey);
+    return { keys, quorum: Math.floor(2 * keys.filter((key) => key !== NO_KEY).length / 3) + 1 };
   }
   #checkAmendment({ charter, members }, timeMillis) {
     const isNext = charter.network === this.#first.charterHash && charter.epoch === this.number + 1 && charter.previousOpening === hashOf("blockHeader", BlockHeader, this.opening);
     holds(isNext && timeMillis <= charter.deadlineMillis, "bad-charter");
     const charterHash = hashOf("charter", Charter, charter);
-    const keys = this.#terms.members.map((member) => member.governanceKey);
-    const quorum = Math.floor(2 * keys.filter((key) => key !== NO_KEY).length / 3) + 1;
     try {
-      checkQuorum({ keys, quorum }, this.#first.bytesToSign("charter", hash, charterHash), members);
+      checkQuorum(this.#governors(), this.#first.bytesToSign("charter", hash, charterHash), members);
     } catch (error) {
       throw error instanceof ProofError ? new ProofError("bad-charter") : error;
     }

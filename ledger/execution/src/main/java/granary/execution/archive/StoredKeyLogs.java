@@ -63,7 +63,7 @@ public final class StoredKeyLogs {
         }
     }
 
-    /** Deletes what lies beyond a log's end. It may come from blocks that a joint recovery has given up. */
+    /** Deletes what lies beyond a log's end.  */
     void deleteBeyond(Writes writes, RecordKey.OfKeyLog log, long size) {
         for (ArchiveTable table : List.of(ArchiveTable.KEY_USES, ArchiveTable.KEY_SUBTREE)) {
             byte[] from = table.key(log.number(), size + 1);

@@ -255,9 +255,14 @@ final class BlockLog implements ServedChain {
 
     /** Syncs what has changed, if anything has. */
     void sync() {
-        if (!changed) {
-            return;
+        if (changed) {
+            syncWith(new Writes(), () -> {});
         }
+    }
+
+    /** Syncs the log together with another record that the mark must vouch for. */
+    void syncWith(Writes record, Runnable durable) {
+        unsynced.append(record);
         var state = new LogState(tip, Math.min(confirmedHeight, tip.height()), gap, standing);
         var after = new StoredLog(disk, gap, top.height());
         int restartsBefore = restarts;
@@ -272,6 +277,7 @@ final class BlockLog implements ServedChain {
                 synced = state;
             }
             onSynced.run();
+            durable.run();
         });
     }
 

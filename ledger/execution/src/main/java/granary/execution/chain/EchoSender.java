@@ -2,6 +2,7 @@ package granary.execution.chain;
 
 import granary.execution.attest.Audience;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Decision;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.port.Host;
@@ -11,16 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Echoes the log's synced tip. Only a seated executor echoes, and never a block of an ended epoch: the opening block has
  * settled those, and the new committee must not confirm a branch that lost. The echo of the next opening block is also
- * signed, since a handover needs n − f of those.
+ * signed, since a handover needs n − f of those. After the members' stop, nothing is echoed.
  */
 final class EchoSender {
     private final Host host;
     private final BlockLog log;
     private final NodeIdentity identity;
+    private final RecoveryRounds recovery;
     private @Nullable BlockHeader echoed;
     private boolean signed;
 
-    EchoSender(NodeIdentity identity, Host host, BlockLog log) {
+    EchoSender(NodeIdentity identity, Host host, BlockLog log, RecoveryRounds recovery) {
+        this.recovery = recovery;
         this.identity = identity;
         this.host = host;
         this.log = log;
@@ -30,6 +33,7 @@ final class EchoSender {
         BlockHeader tip = log.synced().map(LogState::tip).orElse(null);
         if (tip == null
                 || !identity.isSeated()
+                || recovery.isStopped()
                 || tip.epoch() < identity.epoch().number()) {
             return;
         }
@@ -44,19 +48,19 @@ final class EchoSender {
                     .filter(proof -> proof.finalized().equals(tip))
                     .ifPresent(proof -> {
                         signed = true;
-                        host.membership().echo(proof.blocks().getLast(), proof.finalization());
+                        host.membership().echo(proof.blocks().getLast(), new Decision.Ordered(proof.finalization()));
                     });
         }
     }
 
     void repeat() {
-        if (echoed != null) {
+        if (echoed != null && !recovery.isStopped()) {
             host.network().sendToAll(Audience.of(identity, host.membership()), new ExecutionMessage.Echoed(echoed));
         }
     }
 
     void repeatTo(Peer executor) {
-        if (echoed != null) {
+        if (echoed != null && !recovery.isStopped()) {
             host.network().send(executor, new ExecutionMessage.Echoed(echoed));
         }
     }

@@ -64,6 +64,7 @@ public final class EchoedChain {
     private final ForkDetector forks;
     private final LogServer server;
     private final LogStatus status;
+    private final RecoveryRounds recovery;
     private Committee executors;
     private BlockHeader opening;
     private PeerRelay relay;
@@ -111,15 +112,17 @@ public final class EchoedChain {
         relay = new PeerRelay(peers, executors.faults(), tally, follower);
         backfill = new LogBackfill(identity, host, disk, log);
         forks = new ForkDetector(identity.verifier(), host, evidenceStore, log);
-        echoes = new EchoSender(identity, host, log);
-        server = new LogServer(lasting, disk, log);
-        status = new LogStatus(host, executors.liveQuorum(), log, tally, timeCheck, forks);
+        recovery = new RecoveryRounds(identity, host, disk, log, this::highestConfirmed);
+        echoes = new EchoSender(identity, host, log, recovery);
+        server = new LogServer(lasting, disk, log, recovery);
+        status = new LogStatus(host, executors.liveQuorum(), log, tally, timeCheck, forks, recovery);
     }
 
     public void start() {
         noteConfirmed(opening);
         follower.start();
         log.sync();
+        recovery.start();
     }
 
     /** The handover confirms the opening block, whether the log has it yet or not. */
@@ -129,7 +132,8 @@ public final class EchoedChain {
         ticksWithoutBlock = 0;
         tally.changeTo(next.others(Layer.EXECUTION));
         relay = new PeerRelay(tally.peers(), executors.faults(), tally, follower);
-        echoes = new EchoSender(next, host, log);
+        recovery.enter(next);
+        echoes = new EchoSender(next, host, log, recovery);
         status.require(executors.liveQuorum());
         backfill.enter(next);
         forks.enter(next.verifier());
@@ -162,6 +166,10 @@ public final class EchoedChain {
         return server;
     }
 
+    public RecoveryRounds recovery() {
+        return recovery;
+    }
+
     public LogStatus status() {
         return status;
     }
@@ -192,7 +200,7 @@ public final class EchoedChain {
     }
 
     public void onEchoed(NodeId peer, BlockHeader block) {
-        if (block.height() < 0 || block.epoch() < opening.epoch() || !tally.hears(peer)) {
+        if (block.height() < 0 || block.epoch() < opening.epoch() || !tally.hears(peer) || recovery.isStopped()) {
             return;
         }
         int alike = tally.addEcho(peer, block);
@@ -261,7 +269,7 @@ public final class EchoedChain {
         if (timeCheck.isDue(follower.tip())) {
             skipAheadIfLost(follower.tip());
         }
-        relay.tick();
+        relay.tick(recovery.isStopped());
         server.serveParked();
         step();
         status.update();
@@ -314,7 +322,7 @@ public final class EchoedChain {
     private void step() {
         joinConfirmedBlock();
         long ownHeight = echoes.height();
-        long echoedHeight = tally.heightEchoedBy(executors.liveQuorum(), ownHeight);
+        long echoedHeight = recovery.isStopped() ? NEVER : tally.heightEchoedBy(executors.liveQuorum(), ownHeight);
         log.confirm(echoedHeight);
         timeCheck
                 .takeDue(Math.max(log.confirmedHeight(), tally.heightEchoedBy(executors.quorum(), NEVER)))
@@ -327,6 +335,10 @@ public final class EchoedChain {
         } else {
             listener.logGrew();
         }
+    }
+
+    private long highestConfirmed() {
+        return Math.max(log.confirmedHeight(), confirmedElsewhere == null ? 0 : confirmedElsewhere.height());
     }
 
     private void noteConfirmed(BlockHeader block) {

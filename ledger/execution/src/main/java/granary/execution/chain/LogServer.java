@@ -20,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class LogServer {
     private final Host host;
     private final BlockLog log;
+    private final RecoveryRounds recovery;
     private final ChainServer blocks;
 
     /** The last answer about the tip, which may have cost a read of the disk. */
     private @Nullable Tip lastTip;
 
-    LogServer(Host host, Disk disk, BlockLog log) {
+    LogServer(Host host, Disk disk, BlockLog log, RecoveryRounds recovery) {
+        this.recovery = recovery;
         this.host = host;
         this.log = log;
         blocks = new ChainServer(host, disk, log);
@@ -54,7 +56,9 @@ public final class LogServer {
             case BlocksRequest request -> blocks.onBlocksRequest(asker, request);
             case AncestorsRequest request -> blocks.onAncestorsRequest(asker, request);
             case HeadersRequest request -> blocks.onHeadersRequest(asker, request);
-            case TipRequest(long nonce) -> log.presentTip().ifPresent(tip -> sendTip(asker, nonce, tip));
+            // A stopped log may have passed the base, and a reader that took its floor from there would wait in vain.
+            case TipRequest(long nonce) ->
+                log.presentTip().filter(_ -> !recovery.isStopped()).ifPresent(tip -> sendTip(asker, nonce, tip));
             case ChainMessage.Blocks _, ChainMessage.Ancestors _, ChainMessage.Headers _, Tip _ -> {
                 return false;
             }

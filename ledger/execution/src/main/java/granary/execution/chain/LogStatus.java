@@ -19,11 +19,20 @@ public final class LogStatus {
     private final EchoTally tally;
     private final TimeCheck timeCheck;
     private final ForkDetector forks;
+    private final RecoveryRounds recovery;
     private int needed;
     private long confirmedHeight;
     private long confirmedMillis;
 
-    LogStatus(Host host, int needed, BlockLog log, EchoTally tally, TimeCheck timeCheck, ForkDetector forks) {
+    LogStatus(
+            Host host,
+            int needed,
+            BlockLog log,
+            EchoTally tally,
+            TimeCheck timeCheck,
+            ForkDetector forks,
+            RecoveryRounds recovery) {
+        this.recovery = recovery;
         this.host = host;
         this.needed = needed;
         this.log = log;
@@ -36,6 +45,10 @@ public final class LogStatus {
     /** Amends the status that the ledger alone would give. */
     public NodeStatus amend(NodeStatus ledger) {
         long height = ledger.height();
+        if (recovery.isStopped()) {
+            return new NodeStatus(
+                    State.CATCHING_UP, height, "the members have stopped this epoch, and it waits for their recovery");
+        }
         if (forks.forkHeight() > 0 && forks.forkHeight() >= log.confirmedHeight() && isStalled()) {
             return new NodeStatus(
                     State.HALTED, height, describeFork() + ", and the executors confirm no further block");

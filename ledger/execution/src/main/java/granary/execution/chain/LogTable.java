@@ -16,7 +16,9 @@ public enum LogTable {
     /** Final blocks, by height. */
     BLOCKS(22),
     /** The finalizations of those blocks that came with one of their own, by height. */
-    FINALIZATIONS(23);
+    FINALIZATIONS(23),
+    /** What the node has promised in its last recovery. */
+    PROMISE(24);
 
     private final byte tag;
 

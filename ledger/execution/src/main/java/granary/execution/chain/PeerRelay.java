@@ -47,11 +47,11 @@ final class PeerRelay {
         }
     }
 
-    /** Covers lost messages too, by asking the peers that are ahead in turn. */
-    void tick() {
+    /** Covers lost messages too, by asking the peers that are ahead in turn. Stopped executors echo nothing, so then any may be ahead. */
+    void tick(boolean isStopped) {
         for (int tries = 0; tries < peers.size(); tries++) {
             turn = (turn + 1) % peers.size();
-            if (leadOf(peers.get(turn)) > 0) {
+            if (isStopped || leadOf(peers.get(turn)) > 0) {
                 follower.askAlso(peers.get(turn));
                 return;
             }

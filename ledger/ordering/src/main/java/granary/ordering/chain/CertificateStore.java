@@ -32,7 +32,7 @@ public final class CertificateStore {
 
     private final Disk disk;
     private final ViewTable<VoteCertificate> stored;
-    private final long skippedView;
+
     /** The view of the epoch's opening block. The handover counts as its finalization. */
     private long openingView;
 
@@ -48,8 +48,7 @@ public final class CertificateStore {
     CertificateStore(Disk disk, Epoch epoch) {
         Committee orderers = epoch.ordering();
         this.disk = disk;
-        skippedView = OrderingTable.SKIPPED.number(disk);
-        highestView = skippedView;
+
         OrderingTable.CERTIFICATES.forEach(disk, VoteCertificate::read, certificate -> {
             if (certificate.view() > epoch.openingView()
                     && certificate.voters().entries().stream().anyMatch(voter -> !orderers.has(voter.signer()))) {
@@ -94,7 +93,7 @@ public final class CertificateStore {
 
     /** Whether a certificate of this vote would be new. A finalization settles every view up to its own. */
     public boolean lacks(Vote vote) {
-        return vote.view() > finalizedView() && !isSkipped(vote.view()) && get(vote.choice(), vote.view()) == null;
+        return vote.view() > finalizedView() && get(vote.choice(), vote.view()) == null;
     }
 
     /** Writes the certificate without a sync. The next vote's sync covers it, and nothing depends on it before then. */
@@ -107,12 +106,7 @@ public final class CertificateStore {
     }
 
     public boolean isNullified(long view) {
-        return isSkipped(view) || get(Choice.NULLIFY, view) != null;
-    }
-
-    /** Whether a recovery has given up whatever was decided in this view. */
-    public boolean isSkipped(long view) {
-        return view <= skippedView && view > finalizedView();
+        return get(Choice.NULLIFY, view) != null;
     }
 
     /** Returns the highest view between the two that is not known to be nullified, or the lower one if all above it are. */
@@ -121,7 +115,7 @@ public final class CertificateStore {
         // A long run is followed to its end, or a near parent would displace what was read for a deep one.
         while ((view > aboveView || throughView - view >= LONG_RUN_VIEWS) && isNullified(view)) {
             boolean remembered = view > nullifiedAboveView && view <= nullifiedThroughView;
-            view = isSkipped(view) ? finalizedView() : remembered ? nullifiedAboveView : view - 1;
+            view = remembered ? nullifiedAboveView : view - 1;
         }
         if (throughView - view >= LONG_RUN_VIEWS
                 && (view != nullifiedAboveView || throughView > nullifiedThroughView)) {
@@ -153,7 +147,7 @@ public final class CertificateStore {
 
     /** Returns a certificate of the highest view, if that is above the given one. */
     public @Nullable VoteCertificate latestAbove(long view) {
-        return highestView() > Math.max(view, skippedView) ? highest().getLast() : null;
+        return highestView() > view ? highest().getLast() : null;
     }
 
     /** Returns what brings a peer up to date: the highest finalization, and the certificate that opened this view. */

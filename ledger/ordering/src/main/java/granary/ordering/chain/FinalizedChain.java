@@ -68,6 +68,9 @@ public final class FinalizedChain implements ServedChain {
     private long writtenHeight;
     private boolean awaitsLargeFill;
 
+    /** How many removals of blocks that lost are on their way to the disk. */
+    private int unwrittenDrops;
+
     /** The blocks that are missing, from a height up to a block that is here. */
     public record Gap(long fromHeight, BlockHeader above) implements Encodable {
         public static Gap read(LayoutReader in) {
@@ -156,7 +159,7 @@ public final class FinalizedChain implements ServedChain {
     /** The highest head that {@link #onDisk} is sure to show. */
     @Override
     public long writtenHeight() {
-        return writtenHeight;
+        return unwrittenDrops > 0 ? 0 : writtenHeight;
     }
 
     public Optional<Gap> highestGap() {
@@ -198,19 +201,30 @@ public final class FinalizedChain implements ServedChain {
                 && !head.equals(later.handover().header())) {
             BlockHeader opening = later.handover().header();
             if (opening.height() <= head.height() + 1 && !opening.follows(head)) {
-                forgetLosingBranch();
+                dropWhatLost(opening);
             }
             extend(List.of(later.handover().block()), later.handover().finalization());
         }
     }
 
-    private void forgetLosingBranch() {
-        disk.write(ChainReset.dropAbove(0, new Writes()), () -> {});
-        gaps.clear();
+    /** Drops the blocks above a recovery's base. If the chain does not hold the base, nothing is kept of it. */
+    private void dropWhatLost(BlockHeader opening) {
+        Block base = block(opening.height() - 1);
+        head = base != null && opening.follows(base.header()) ? base.header() : BlockHeader.first(epoch);
+        long keptHeight = head.height();
+        var writes = new Writes();
+        for (OrderingTable table :
+                List.of(OrderingTable.FINAL_BLOCKS, OrderingTable.FINALIZATIONS, OrderingTable.GAPS)) {
+            writes.deleteRange(table.key(keptHeight + 1), table.key(Long.MAX_VALUE));
+        }
+        unwrittenDrops++;
+        disk.write(writes, () -> {
+            unwrittenDrops--;
+            writtenHeight = keptHeight;
+        });
+        gaps.tailMap(keptHeight, false).clear();
         recent.clear();
-        unwritten.clear();
-        head = BlockHeader.first(epoch);
-        writtenHeight = 0;
+        unwritten.keySet().removeIf(height -> height > keptHeight);
     }
 
     /** Adds consecutive blocks above the head, the last of which the finalization names. */

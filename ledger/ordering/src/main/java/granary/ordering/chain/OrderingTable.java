@@ -30,8 +30,8 @@ public enum OrderingTable {
     SCRUBBED(10),
     /** The view of each pending block that has left memory, by its digest. */
     PENDING_VIEWS(11),
-    /** The view through which a recovery has passed over all views above the last final block, as if they were nullified. */
-    SKIPPED(12),
+    /** What the node has given the members for a recovery of this epoch. */
+    NONCE(13),
     /** The stamps that the vote mark may hold, if this disk is the one that it vouches for. */
     STAMPS(StampRange.TABLE);
 

@@ -177,8 +177,8 @@ public final class Simplex {
     }
 
     /**
-     * Whether this node may report the chain's tip, because it has ruled out or recovered from a rollback. After a joint
-     * recovery, the peers that it has heard may all be as far behind as it is, and only its fence tells how far the chain came.
+     * Whether this node may report the chain's tip, because it has ruled out or recovered from a rollback. The peers
+     * that it has heard may all be as far behind as it is, and only its fence tells how far the chain came.
      */
     public boolean hasCaughtUp() {
         return voteSigner.isOpen() && tree.chain().head().view() >= voteSigner.fence();

@@ -157,8 +157,8 @@ final class Voter {
     }
 
     /**
-     * A node whose fence is above the opening block's parent is fenced again in the next epoch. Just after a joint recovery
-     * that would be all of them, and the epoch could not begin.
+     * A node whose fence is above the opening block's parent is fenced again in the next epoch. If that were more than f of them,
+     * the epoch could not begin.
      */
     private boolean mayEndEpochOn(Ancestry.Known parent) {
         return parent.view() >= voteSigner.fence();

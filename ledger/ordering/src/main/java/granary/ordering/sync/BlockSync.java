@@ -158,7 +158,6 @@ public final class BlockSync {
 
     private boolean raisesHead(ChainSegment segment) {
         return segment.bridge().isEmpty()
-                && !certificates.isSkipped(segment.last().view())
                 && segment.last().height() > chain.head().height();
     }
 

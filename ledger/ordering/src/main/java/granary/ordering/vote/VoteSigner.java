@@ -5,6 +5,7 @@ import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.ViewTable;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
@@ -12,13 +13,16 @@ import granary.protocol.mark.VoteMarker;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.CharteredEpoch;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs an orderer's votes and prevents it from equivocating, also across crashes. Nothing else in the layer signs. A
@@ -34,6 +38,7 @@ public final class VoteSigner {
 
     private final Disk disk;
     private final VoteMarker marker;
+    private final RandomGenerator random;
     private final CertificateStore certificates;
     private final ViewTable<Signed<Vote>> votes;
     private final Set<Vote> syncing = new HashSet<>();
@@ -44,12 +49,22 @@ public final class VoteSigner {
     private boolean lost;
     private boolean vouchedFor;
 
+    /** A disk that the mark vouches for has this only if the node has entered no epoch since it drew it. */
+    private @Nullable Hash nonce;
+
     public VoteSigner(NodeIdentity identity, Disk disk, CertificateStore certificates, RandomGenerator random) {
         this.identity = identity;
         this.disk = disk;
         this.certificates = certificates;
         marker = new VoteMarker(disk, random.nextLong());
+        this.random = random;
         vouchedFor = marker.vouchesForDisk();
+        byte[] storedNonce = disk.get(OrderingTable.NONCE.key());
+        if (storedNonce != null && vouchedFor) {
+            nonce = UnreadableDataException.decodeStored(storedNonce, Hash::read);
+        } else if (storedNonce != null) {
+            disk.write(new Writes().delete(OrderingTable.NONCE.key()), () -> {});
+        }
         lost = !DiskHeader.isOn(disk, identity.epoch(), identity.self()) || OrderingTable.LOSS.number(disk) != 0;
         fence = OrderingTable.FENCE.number(disk);
         watermark = OrderingTable.WATERMARK.number(disk);
@@ -71,15 +86,12 @@ public final class VoteSigner {
     /**
      * Whether a node that enters the epoch needs a new fence. Peers that had not heard of a handover may have given it the one that it has,
      * after it had voted in a later epoch and lost those votes. Such a fence lies above the view of the opening block's parent,
-     * as {@code testing/spec/epoch-fence.pml} shows. Only a recovery sets a fence in an epoch that the disk has not entered.
+     * as {@code testing/spec/epoch-fence.pml} shows.
      */
-    static boolean isFenceInDoubt(Epoch entered, long fence, long watermark) {
-        long openingView = entered.openingView();
-        return watermark < openingView
-                && fence < openingView
-                && fence
-                        > CharteredEpoch.openingOf(entered.at(Epoch.numberOfView(watermark) + 1))
-                                .parentView();
+    private boolean isFenceInDoubt(Epoch entered) {
+        return fence
+                > CharteredEpoch.openingOf(entered.at(Epoch.numberOfView(watermark) + 1))
+                        .parentView();
     }
 
     /**
@@ -91,9 +103,38 @@ public final class VoteSigner {
         open = false;
         Epoch epoch = entered.epoch();
         if (epoch.number() > Epoch.FIRST_EPOCH && watermark < epoch.openingView()) {
-            lost |= isFenceInDoubt(epoch, fence, watermark);
-            disk.sync(raiseWatermark(epoch.openingView(), lost ? loss(epoch, entered.self()) : new Writes()), () -> {});
+            lost |= isFenceInDoubt(epoch);
+            Writes writes = raiseWatermark(epoch.openingView(), lost ? loss(epoch, entered.self()) : new Writes());
+            if (nonce == null) {
+                disk.sync(writes, () -> {});
+            } else {
+                spendNonce(nonce, writes);
+            }
         }
+    }
+
+    /**
+     * Gives the nonce for a recovery of this epoch, once it is synced. No block that lists it can be older, so whatever this node has
+     * lost, it has not voted in that block's epoch.
+     */
+    public void giveNonce(Consumer<Hash> durable) {
+        Hash given = Objects.requireNonNullElseGet(
+                nonce, () -> new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong()));
+        nonce = given;
+        lost |= !vouchedFor;
+        vouchedFor = true;
+        Writes writes = lost ? loss(identity.epoch(), identity.self()) : new Writes();
+        marker.sync(writes.put(OrderingTable.NONCE.key(), given.encode()), () -> durable.accept(given));
+    }
+
+    private void spendNonce(Hash spent, Writes writes) {
+        nonce = null;
+        if (identity.verifier().handovers().stream()
+                .anyMatch(handover -> handover.block().nonces().contains(spent))) {
+            lost = false;
+            writes.delete(OrderingTable.LOSS.key());
+        }
+        marker.sync(writes.delete(OrderingTable.NONCE.key()), () -> {});
     }
 
     /** An empty disk counts as a loss too, because creating a node writes its disk header. */

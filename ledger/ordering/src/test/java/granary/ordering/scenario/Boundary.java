@@ -6,6 +6,7 @@ import granary.ordering.OrderingNode;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.Vote;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
@@ -198,7 +199,7 @@ final class Boundary {
                     && world.verifier().ordering().segment(segment).holds()) {
                 height = Math.max(height, segment.last().height());
                 if (segment.last().epoch() > host.membership().epoch().number()) {
-                    host.membership().echo(segment.blocks().getLast(), segment.finalization());
+                    host.membership().echo(segment.blocks().getLast(), new Decision.Ordered(segment.finalization()));
                 }
             }
         }

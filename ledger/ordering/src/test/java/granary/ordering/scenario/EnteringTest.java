@@ -2,18 +2,15 @@ package granary.ordering.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.ordering.vote.JointRecovery;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.port.Disk;
 import granary.protocol.port.VoteMark;
-import granary.protocol.port.VoteMark.Stamp;
 import granary.protocol.port.Writes;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
-import granary.testbed.sim.SimWorld;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -148,52 +145,5 @@ class EnteringTest {
         boundary.world.runUntil(() -> boundary.tip().view() > OPENING_VIEW);
 
         assertThat(boundary.orderer(1).monitor().metric("fence")).isBetween(1L, OPENING_VIEW - 1);
-    }
-
-    @Test
-    void aJointRecoveryWorksInALaterEpoch() {
-        var boundary = new Boundary(1);
-        boundary.replacing(0).enact();
-
-        recoverTwoOfFour(boundary);
-    }
-
-    @Test
-    void aJointRecoveryNeedsNoReportFromAVacantSeat() {
-        var boundary = new Boundary(1, 5, _ -> {});
-        boundary.replacing().expel(NodeId.ordering(4)).enact();
-
-        recoverTwoOfFour(boundary);
-    }
-
-    private static void recoverTwoOfFour(Boundary boundary) {
-        SimWorld world = boundary.world;
-        boundary.awaitEpoch(1);
-        boundary.orderers().forEach(SimNode::crash);
-        boundary.orderers().subList(0, 2).forEach(node -> node.replaceDisk(SimDisk.Copy.EMPTY));
-        List<JointRecovery.Report> reports = boundary.orderers().stream()
-                .map(node -> JointRecovery.Report.of(
-                        world.epoch(),
-                        node.id(),
-                        node.disk().inspect(),
-                        node.voteMark().stamp()))
-                .toList();
-        assertThat(reports).map(JointRecovery.Report::whole).containsExactly(false, false, true, true);
-
-        var plan = (JointRecovery.Plan.FenceThrough)
-                JointRecovery.plan(world.epoch().ordering(), reports);
-        for (SimNode node : boundary.orderers().subList(0, 2)) {
-            Stamp fresh = JointRecovery.freshStamp(world.random());
-            node.disk()
-                    .tamper(JointRecovery.writes(
-                            world.epoch(), node.id(), node.disk().inspect(), plan, fresh));
-            node.voteMark().replace(fresh);
-        }
-        boundary.orderers().forEach(SimNode::start);
-
-        boundary.awaitEpoch(1);
-        boundary.replacing().enact();
-        boundary.awaitEpoch(2);
-        boundary.orderers().forEach(boundary::assertHoldsWholeChain);
     }
 }

@@ -39,7 +39,7 @@ public record Block(
     /**
      * The contents of an opening block.
      *
-     * @param extension what a later version carries into the new epoch, after the reservations
+     * @param extension what follows the reservations: nothing if orderers made the block, and their nonces if members did
      */
     public record Opening(Amendment amendment, Bytes extension) {
         private Encodable with(Reservations reservations) {
@@ -78,9 +78,19 @@ public record Block(
 
     /** Creates the block that ends the parent's epoch and opens the amendment's. */
     public static Block openingAfter(BlockHeader parent, long timeMillis, Amendment amendment, Reservations carried) {
-        var opening = new Opening(amendment, Bytes.EMPTY);
+        return openingAfter(parent, timeMillis, new Opening(amendment, Bytes.EMPTY), carried);
+    }
+
+    /** Creates the opening block of a recovery. It takes its time from the base, so that nobody's clock need be trusted. */
+    public static Block recoveryAfter(BlockHeader base, Amendment amendment, List<Hash> nonces) {
+        var opening = new Opening(
+                amendment, Bytes.wrap(new LayoutWriter().each(nonces).toArray()));
+        return openingAfter(base, base.timeMillis() + 1, opening, Reservations.FULL);
+    }
+
+    private static Block openingAfter(BlockHeader parent, long timeMillis, Opening opening, Reservations carried) {
         var header = new BlockHeader(
-                Epoch.openingViewOf(amendment.charter().epoch()),
+                Epoch.openingViewOf(opening.amendment().charter().epoch()),
                 parent.height() + 1,
                 parent.view(),
                 parent.digest(),
@@ -117,6 +127,17 @@ public record Block(
     /** The amendment that an opening block enacts. */
     public Optional<Amendment> amendment() {
         return Optional.ofNullable(opening).map(Opening::amendment);
+    }
+
+    /** The nonces of the orderers that a recovery's opening block clears of any loss. Other blocks have none. */
+    public List<Hash> nonces() {
+        var in = new LayoutReader((opening == null ? Bytes.EMPTY : opening.extension()).array());
+        return in.each(in.remaining() / Hash.BYTES, Hash::read);
+    }
+
+    /** Whether members made the block, so that honest orderers may have finalized others at its height and above. */
+    public boolean isOfRecovery() {
+        return opening != null && opening.extension().length() > 0;
     }
 
     public long height() {

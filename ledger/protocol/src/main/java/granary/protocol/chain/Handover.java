@@ -9,21 +9,33 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
 
 /**
- * The proof that an epoch has begun: its opening block, with the finalization of the old orderers and the signed echoes of the
- * old executors. One block may have several handovers, with other signers, and any of them will do.
+ * The proof that an epoch has begun: its opening block, with the decision of the old orderers or members, and the signed echoes of the
+ * old executors. One block may have several handovers, with other signers or rounds, and any of them will do.
  */
-public record Handover(Block block, VoteCertificate finalization, CommitteeSignatures echoes) implements Encodable {
-    /** The kind of a handover whose block the orderers decided. Other kinds are kept for recoveries. */
-    private static final int ORDERED = 1;
-
+public record Handover(Block block, Decision decision, CommitteeSignatures echoes) implements Encodable {
     public Handover {
         MalformedException.require(block.header().isOpening(), "a handover needs an opening block");
     }
 
+    public Handover(Block block, VoteCertificate finalization, CommitteeSignatures echoes) {
+        this(block, new Decision.Ordered(finalization), echoes);
+    }
+
     public static Handover read(LayoutReader in) {
-        Block block = Block.read(in);
-        MalformedException.require(in.u8() == ORDERED, "a handover is of a kind that this release cannot check");
-        return new Handover(block, VoteCertificate.read(in), CommitteeSignatures.read(in));
+        return new Handover(Block.read(in), Decision.read(in), CommitteeSignatures.read(in));
+    }
+
+    /**
+     * Returns what is stored and served in place of a finalization, with an opening block that members adopted. It has no voters, and
+     * counts only with a reader that has the handover.
+     */
+    public static VoteCertificate standInFor(BlockHeader opening) {
+        return new VoteCertificate(Vote.toFinalize(opening.view() - 1, opening.digest()), CommitteeSignatures.NONE);
+    }
+
+    /** What goes with the block in a segment of the chain. */
+    public VoteCertificate finalization() {
+        return decision instanceof Decision.Ordered(VoteCertificate finalization) ? finalization : standInFor(header());
     }
 
     /** The number of the epoch that it begins. */
@@ -45,6 +57,6 @@ public record Handover(Block block, VoteCertificate finalization, CommitteeSigna
 
     @Override
     public void write(LayoutWriter out) {
-        out.put(block).u8(ORDERED).put(finalization).put(echoes);
+        out.put(block).put(decision).put(echoes);
     }
 }

@@ -10,7 +10,7 @@ import granary.protocol.genesis.Signed;
  * An executor's signed word that an opening block is in its log. A handover needs n − f of them, so any n − f executors
  * include an honest one that knows of an epoch that has begun.
  *
- * @param round in which the block was proposed. Orderers propose in round 0, and later rounds are kept for recoveries
+ * @param round in which the block was proposed. Orderers propose in round 0, and members in later ones
  */
 public record OpeningEcho(int round, Hash block) implements Signable {
     /** The echo of a block that the orderers finalized. */

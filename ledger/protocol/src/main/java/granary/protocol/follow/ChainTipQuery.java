@@ -69,6 +69,9 @@ final class ChainTipQuery {
         verifier = next;
         orderers = next.epoch().committee(orderers.layer());
         tip = next.opening();
+        if (heightAtStart != Long.MAX_VALUE) {
+            heightAtStart = Math.min(heightAtStart, tip.height());
+        }
         nonce = host.random().nextLong();
         answered.clear();
     }

@@ -28,7 +28,10 @@ public interface Signable extends Encodable {
         ADDRESS(14),
         OPENING_ECHO(15),
         /** This signature is a secret, which never leaves its member's process. */
-        JOURNAL_SECRET(16);
+        JOURNAL_SECRET(16),
+        STOP(17),
+        REPORT(18),
+        ADOPTION(19);
 
         final int tag;
 
@@ -49,12 +52,23 @@ public interface Signable extends Encodable {
                         READY,
                         ADDRESS,
                         OPENING_ECHO,
-                        JOURNAL_SECRET -> false;
+                        JOURNAL_SECRET,
+                        STOP,
+                        REPORT,
+                        ADOPTION -> false;
             };
         }
     }
 
     Kind statementKind();
+
+    /** A signable value about one block in one round of a recovery. */
+    record InRound(Kind statementKind, int round, Hash block) implements Signable {
+        @Override
+        public void write(LayoutWriter out) {
+            out.i32(round).put(block);
+        }
+    }
 
     /** A signable value whose whole content is one hash. */
     record About(Kind statementKind, Hash subject) implements Signable {

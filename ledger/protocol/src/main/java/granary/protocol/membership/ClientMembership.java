@@ -1,6 +1,7 @@
 package granary.protocol.membership;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
@@ -41,7 +42,7 @@ public final class ClientMembership extends MembershipMachine {
     }
 
     @Override
-    public void echo(Block opening, VoteCertificate finalization) {
+    public void echo(Block opening, Decision decision) {
         throw new IllegalStateException("only an executor echoes");
     }
 

@@ -1,8 +1,8 @@
 package granary.protocol.membership;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.OpeningEcho;
-import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Monitor;
@@ -21,24 +21,29 @@ final class HandoverAssembly {
     private final Monitor monitor;
     private final SortedMap<Integer, Verified<Signed<OpeningEcho>>> echoes = new TreeMap<>();
     private @Nullable Block opening;
-    private @Nullable VoteCertificate finalization;
+    private @Nullable Decision decision;
 
     HandoverAssembly(Verifier verifier, Monitor monitor) {
         this.verifier = verifier;
         this.monitor = monitor;
     }
 
-    /** Returns whether that block is final, and ends this epoch. */
-    boolean onFinalized(Block block, VoteCertificate certificate) {
-        if (opening != null && opening.header().equals(block.header())) {
-            return true;
+    /** Returns whether that block is decided, and ends this epoch, unless a later round has taken its place. */
+    boolean onDecided(Block block, Decision made) {
+        if (opening != null && decision != null && made.round() <= decision.round()) {
+            if (made.round() < decision.round()) {
+                return false;
+            }
+            if (opening.header().equals(block.header())) {
+                return true;
+            }
         }
         if (block.header().epoch() != verifier.epoch().number() + 1
-                || !verifier.charters().finalized(block, certificate).holds()) {
+                || !verifier.charters().decided(block, made).holds()) {
             return false;
         }
         opening = block;
-        finalization = certificate;
+        decision = made;
         return true;
     }
 
@@ -57,10 +62,10 @@ final class HandoverAssembly {
 
     /** Returns the verifier of the next epoch, once the handover is whole. */
     Optional<Verifier> next() {
-        return opening == null || finalization == null
+        return opening == null || decision == null
                 ? Optional.empty()
                 : verifier.charters()
-                        .gather(opening, finalization, echoes.values())
+                        .gather(opening, decision, echoes.values())
                         .map(handover ->
                                 verifier.after(List.of(handover)).orThrow().value());
     }

@@ -190,9 +190,9 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
 
     /** Sends the notice to every peer, if it has changed. */
     final void publish() {
-        if (!directory().isEmpty() && entered.number() == directory().epoch().number()) {
+        if (entered.number() == directory().epoch().number()) {
             Notice notice = ownNotice();
-            if (!notice.equals(sent)) {
+            if (!notice.equals(sent) && (!directory().isEmpty() || notice.echo() != null)) {
                 sent = notice;
                 repeat.cancel();
                 broadcast(notice, FIRST_REPEAT_MILLIS);

@@ -1,6 +1,7 @@
 package granary.protocol.membership;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.OpeningEcho;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.charter.Amendment;
@@ -42,6 +43,7 @@ public final class NodeMembership extends MembershipMachine {
 
     private final Disk disk;
     private final AmendmentPool amendments;
+    private final RecoveryGate recoveries;
     private final Optional<SignedAddress> ownAddress;
     private final NodeMachine layer;
     private NodeIdentity identity;
@@ -89,6 +91,7 @@ public final class NodeMembership extends MembershipMachine {
         this.disk = disk;
         ownAddress = directory.signedAddressOf(node.signer().publicKey());
         amendments = new AmendmentPool(host);
+        recoveries = new RecoveryGate(host);
         identity = as(node, directory.verifier());
         assembly = new HandoverAssembly(identity.verifier(), host.monitor());
         DiskMembership.note(disk, identity, directory);
@@ -130,7 +133,7 @@ public final class NodeMembership extends MembershipMachine {
     public void receive(Peer sender, Message message) {
         if (message instanceof Amend amend && sender instanceof ClientId member) {
             learn(amendments.onAmend(member, amend, newest()));
-        } else {
+        } else if (recoveries.admits(sender, message, identity.verifier())) {
             super.receive(sender, message);
         }
     }
@@ -151,15 +154,17 @@ public final class NodeMembership extends MembershipMachine {
 
     @Override
     public void finalized(Block opening, VoteCertificate finalization) {
-        if (assembly.onFinalized(opening, finalization)) {
+        if (assembly.onDecided(opening, new Decision.Ordered(finalization))) {
             assemble();
         }
     }
 
     @Override
-    public void echo(Block opening, VoteCertificate finalization) {
-        if (assembly.onFinalized(opening, finalization) && identity.isSeated() && ownEcho == null) {
-            ownEcho = identity.signed(OpeningEcho.of(opening.header()));
+    public void echo(Block opening, Decision decision) {
+        if (assembly.onDecided(opening, decision)
+                && identity.isSeated()
+                && (ownEcho == null || ownEcho.statement().round() < decision.round())) {
+            ownEcho = identity.signed(new OpeningEcho(decision.round(), opening.digest()));
             assembly.onEcho(identity.self(), ownEcho);
             publish();
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages by which nodes and clients prepare a change of epoch, and learn of one. No layer sees them. */
 public sealed interface MembershipMessage extends Message {
     /**
-     * Says where the sender stands. Whoever knows nothing but genesis sends none.
+     * Says where the sender stands. Whoever knows nothing but genesis, and has signed no echo, sends none.
      *
      * @param directory the hash of the sender's directory
      * @param complete whether the sender holds all that came before its epoch's opening block

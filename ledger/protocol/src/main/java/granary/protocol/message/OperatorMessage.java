@@ -1,8 +1,13 @@
 package granary.protocol.message;
 
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Signed;
+import granary.protocol.recovery.LogReport;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.protocol.recovery.Stop;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.Seal;
@@ -64,6 +69,29 @@ public sealed interface OperatorMessage extends Message {
      * @param complete whether its log is intact, and so cannot lack a block that it once echoed
      */
     record LastFinal(long request, long height, Hash block, boolean complete) implements OperatorMessage {}
+
+    /**
+     * Gives a node the members' stop. An orderer answers with its nonce. An executor reports on the block of its log that is nearest to
+     * this height, among those that it can report.
+     */
+    record StopRequest(long request, Stop stop, long height) implements OperatorMessage {}
+
+    /** Has an executor echo the plan's block, unless it has taken part in a later round. Either way it answers with a report. */
+    record AdoptRequest(long request, RecoveryPlan plan) implements OperatorMessage {}
+
+    record NonceGiven(long request, Hash nonce) implements OperatorMessage {}
+
+    /**
+     * An executor's report, in the highest round that it knows.
+     *
+     * @param opening the block that the report says it has adopted, or else the base, if that opens the next epoch
+     * @param members their signatures on the adopted block
+     */
+    record Reported(
+            long request,
+            Signed<LogReport> report,
+            @Nullable Block opening,
+            CommitteeSignatures members) implements OperatorMessage {}
 
     /** Asks for the item of evidence at this place in the node's list. */
     record EvidenceRequest(long request, int index) implements OperatorMessage {}

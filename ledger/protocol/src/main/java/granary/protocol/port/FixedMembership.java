@@ -1,6 +1,7 @@
 package granary.protocol.port;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.charter.Amendment;
 import granary.protocol.genesis.Epoch;
@@ -22,7 +23,7 @@ public record FixedMembership(Epoch epoch, Clock clock) implements Membership {
     public void finalized(Block opening, VoteCertificate finalization) {}
 
     @Override
-    public void echo(Block opening, VoteCertificate finalization) {}
+    public void echo(Block opening, Decision decision) {}
 
     @Override
     public void confirmEpoch(Runnable confirmed) {

@@ -1,6 +1,7 @@
 package granary.protocol.port;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.charter.Amendment;
 import granary.protocol.charter.ReadySignatures;
@@ -25,10 +26,10 @@ public interface Membership {
     void finalized(Block opening, VoteCertificate finalization);
 
     /**
-     * Does as {@link #finalized}, and signs and spreads an echo. Only a seated executor calls this, once the block is synced in
-     * its log, and again after a restart.
+     * Does as {@link #finalized}, and signs and spreads an echo. Only a seated executor calls this, once the block is synced on
+     * its disk, and again after a restart. An echo of a later round takes the place of the last.
      */
-    void echo(Block opening, VoteCertificate finalization);
+    void echo(Block opening, Decision decision);
 
     /** Calls back once n − f storage nodes have said, after this call, that they are in this epoch. Entering another ends the wait. */
     void confirmEpoch(Runnable confirmed);

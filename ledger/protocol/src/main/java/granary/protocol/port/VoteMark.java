@@ -20,14 +20,6 @@ public interface VoteMark {
         /** The stamp of a node that has never run. Only creating a node writes it. */
         public static final Stamp FIRST = new Stamp(0, 0);
 
-        /** Is set in the incarnation of a joint recovery's stamp, so that the disk and the mark each show a recovery alone. */
-        public static final long RECOVERY_BIT = 1;
-
-        /** Whether a joint recovery wrote it. A running orderer's count is never zero. */
-        public boolean isOfRecovery() {
-            return count == 0 && (incarnation & RECOVERY_BIT) != 0;
-        }
-
         public static Stamp read(LayoutReader in) {
             return new Stamp(in.i64(), in.i64());
         }

@@ -2,6 +2,7 @@ package granary.protocol.verify;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.Handover;
 import granary.protocol.chain.OpeningEcho;
 import granary.protocol.chain.VoteCertificate;
@@ -19,6 +20,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Terms;
 import java.util.Collection;
@@ -88,8 +90,27 @@ public final class CharterVerifier {
     }
 
     /** Checks all of a handover but its echoes. An executor signs its echo only of such a block. */
-    public Verdict<Block> finalized(Block opening, VoteCertificate finalization) {
-        return Verified.unless(faultInDecision(opening, finalization), opening);
+    public Verdict<Block> decided(Block opening, Decision decision) {
+        return Verified.unless(faultInDecision(opening, decision), opening);
+    }
+
+    /** Whether the block could end this epoch, if it were decided. */
+    public boolean mayOpenNext(Block opening) {
+        return faultInOpening(opening) == null;
+    }
+
+    /** Whether each signature is by that member's governance key, however few they are. */
+    public boolean areGenuine(Signable statement, CommitteeSignatures signatures) {
+        byte[] signed = epoch.bytesToSign(statement);
+        List<Member> members = epoch.members();
+        return signatures.entries().stream()
+                .allMatch(entry -> entry.signer() < members.size()
+                        && members.get(entry.signer()).governs()
+                        && scheme.verify(members.get(entry.signer()).governanceKey(), signed, entry.signature()));
+    }
+
+    boolean isAgreed(Signable statement, CommitteeSignatures signatures) {
+        return signatures.count() >= Amendment.signaturesNeeded(epoch) && areGenuine(statement, signatures);
     }
 
     public Verdict<Signed<OpeningEcho>> echo(Signed<OpeningEcho> echo) {
@@ -98,23 +119,41 @@ public final class CharterVerifier {
 
     /** Makes the handover, once n − f executors have echoed this block. */
     public Optional<Handover> gather(
-            Block opening, VoteCertificate finalization, Collection<Verified<Signed<OpeningEcho>>> echoes) {
+            Block opening, Decision decision, Collection<Verified<Signed<OpeningEcho>>> echoes) {
         return executors
-                .gather(epoch.execution().liveQuorum(), OpeningEcho.of(opening.header()), echoes)
-                .map(signatures -> new Handover(opening, finalization, signatures));
+                .gather(epoch.execution().liveQuorum(), new OpeningEcho(decision.round(), opening.digest()), echoes)
+                .map(signatures -> new Handover(opening, decision, signatures));
     }
 
     /** Returns the epoch that the handover begins. */
     Verdict<Epoch> handover(Handover handover) {
-        Fault fault = faultInDecision(handover.block(), handover.finalization());
+        Fault fault = faultInDecision(handover.block(), handover.decision());
         if (fault == null) {
             fault = executors.atLeast(
-                    epoch.execution().liveQuorum(), OpeningEcho.of(handover.header()), handover.echoes());
+                    epoch.execution().liveQuorum(),
+                    new OpeningEcho(
+                            handover.decision().round(), handover.block().digest()),
+                    handover.echoes());
         }
         return fault == null ? new Verified<>(new CharteredEpoch(epoch, handover)) : new Rejected<>(fault);
     }
 
-    private @Nullable Fault faultInDecision(Block opening, VoteCertificate finalization) {
+    private @Nullable Fault faultInDecision(Block opening, Decision decision) {
+        Fault fault = faultInOpening(opening);
+        if (fault != null) {
+            return fault;
+        }
+        return switch (decision) {
+            case Decision.Ordered(VoteCertificate finalization) ->
+                finalization.view() <= opening.header().parentView()
+                        ? Fault.BROKEN_CHAIN
+                        : new OrderingVerifier(epoch, scheme).faultInFinality(opening.header(), finalization);
+            case Decision.Adopted adopted ->
+                isAgreed(adopted.statementOn(opening.digest()), adopted.members()) ? null : Fault.NOT_FINALIZED;
+        };
+    }
+
+    private @Nullable Fault faultInOpening(Block opening) {
         BlockHeader header = opening.header();
         boolean agreed = opening.amendment()
                 .filter(amendment -> refusalOfCount(amendment)
@@ -124,14 +163,14 @@ public final class CharterVerifier {
         if (!agreed) {
             return Fault.BAD_CHARTER;
         }
-        if (Epoch.numberOfView(header.parentView()) != epoch.number() || finalization.view() <= header.parentView()) {
+        if (Epoch.numberOfView(header.parentView()) != epoch.number()) {
             return Fault.BROKEN_CHAIN;
         }
         if (header.height() <= epoch.start().height()
                 || header.timeMillis() <= epoch.start().timeMillis()) {
             return Fault.WRONG_EPOCH;
         }
-        return new OrderingVerifier(epoch, scheme).faultInFinality(header, finalization);
+        return null;
     }
 
     private Optional<AmendmentRefusal> refusalOfOrigin(Amendment amendment, long chainMillis) {

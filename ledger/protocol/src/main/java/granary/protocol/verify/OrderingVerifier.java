@@ -4,6 +4,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Branch;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.chain.Handover;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
@@ -49,7 +50,7 @@ public final class OrderingVerifier {
     }
 
     public Verdict<BlockHeader> finalized(BlockHeader header, VoteCertificate finalization) {
-        return Verified.unless(faultInFinality(header, finalization), header);
+        return Verified.unless(faultInChain(header, finalization), header);
     }
 
     /**
@@ -96,7 +97,16 @@ public final class OrderingVerifier {
     }
 
     private Verdict<ChainSegment> withFinalization(ChainSegment segment) {
-        return Verified.unless(faultInFinality(segment.finalized(), segment.finalization()), segment);
+        return Verified.unless(faultInChain(segment.finalized(), segment.finalization()), segment);
+    }
+
+    /** A known handover proves its own block. Evidence against orderers never rests on that. */
+    private @Nullable Fault faultInChain(BlockHeader header, VoteCertificate finalization) {
+        boolean handedOver = header.isOpening()
+                && epoch.knows(header.epoch())
+                && header.equals(CharteredEpoch.openingOf(epoch.at(header.epoch())))
+                && finalization.equals(Handover.standInFor(header));
+        return handedOver ? null : faultInFinality(header, finalization);
     }
 
     private static boolean isLinked(List<BlockHeader> headers) {

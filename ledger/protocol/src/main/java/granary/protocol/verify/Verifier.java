@@ -136,8 +136,21 @@ public final class Verifier {
                 : verdict;
     }
 
+    /** Returns the opening block of a known recovery that has given up all of this block's epoch from this block's height on. */
+    public Optional<BlockHeader> recoveryBelow(BlockHeader block) {
+        long next = block.votingEpoch() + 1;
+        return (epoch.knows(next) ? at(next).handover() : Optional.<Handover>empty())
+                .filter(handover ->
+                        handover.block().isOfRecovery() && handover.header().height() <= block.height())
+                .map(Handover::header);
+    }
+
     public CharterVerifier charters() {
         return new CharterVerifier(epoch, scheme);
+    }
+
+    public RecoveryVerifier recoveries() {
+        return new RecoveryVerifier(epoch, scheme);
     }
 
     public SignatureScheme scheme() {

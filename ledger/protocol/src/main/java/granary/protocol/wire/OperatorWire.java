@@ -6,23 +6,32 @@ import static granary.protocol.wire.ProtobufFields.unpack;
 import static granary.protocol.wire.ProtobufFields.unpackAll;
 import static granary.protocol.wire.ProtobufFields.unpackIfAny;
 
+import granary.protocol.chain.Block;
+import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
+import granary.protocol.message.OperatorMessage.AdoptRequest;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.message.OperatorMessage.LastFinalRequest;
+import granary.protocol.message.OperatorMessage.NonceGiven;
 import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
+import granary.protocol.message.OperatorMessage.Reported;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.message.OperatorMessage.RootsRequest;
 import granary.protocol.message.OperatorMessage.StateRequest;
 import granary.protocol.message.OperatorMessage.Status;
 import granary.protocol.message.OperatorMessage.StatusRequest;
+import granary.protocol.message.OperatorMessage.StopRequest;
+import granary.protocol.recovery.LogReport;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.protocol.recovery.Stop;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.Seal;
@@ -66,6 +75,19 @@ final class OperatorWire {
                                 .setHeight(height)
                                 .setBlock(pack(block))
                                 .setComplete(complete));
+            case StopRequest(var request, var stop, var height) ->
+                out.setRequest(request)
+                        .setStopRequest(Operator.StopRequest.newBuilder()
+                                .setStop(pack(stop))
+                                .setHeight(height));
+            case AdoptRequest(var request, var plan) -> out.setRequest(request).setAdoptRequest(pack(plan));
+            case NonceGiven(var request, var nonce) -> out.setRequest(request).setNonceGiven(pack(nonce));
+            case Reported(var request, var report, var opening, var members) ->
+                out.setRequest(request)
+                        .setReported(Operator.Reported.newBuilder()
+                                .setReport(pack(report))
+                                .setOpening(pack(opening))
+                                .setMembers(pack(members)));
             case EvidenceRequest(var request, var index) ->
                 out.setRequest(request).setEvidenceRequest(index);
             case EvidenceItem(var request, var evidence) ->
@@ -95,6 +117,19 @@ final class OperatorWire {
                         in.getLastFinal().getHeight(),
                         unpack(in.getLastFinal().getBlock(), Hash::read),
                         in.getLastFinal().getComplete());
+            case STOP_REQUEST ->
+                new StopRequest(
+                        request,
+                        unpack(in.getStopRequest().getStop(), Stop::read),
+                        in.getStopRequest().getHeight());
+            case ADOPT_REQUEST -> new AdoptRequest(request, unpack(in.getAdoptRequest(), RecoveryPlan::read));
+            case NONCE_GIVEN -> new NonceGiven(request, unpack(in.getNonceGiven(), Hash::read));
+            case REPORTED ->
+                new Reported(
+                        request,
+                        unpack(in.getReported().getReport(), LogReport::readSigned),
+                        unpackIfAny(in.getReported().getOpening(), Block::read),
+                        unpack(in.getReported().getMembers(), CommitteeSignatures::read));
             case EVIDENCE_REQUEST -> new EvidenceRequest(request, in.getEvidenceRequest());
             case EVIDENCE_ITEM -> new EvidenceItem(request, unpackIfAny(in.getEvidenceItem(), Evidence::read));
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();

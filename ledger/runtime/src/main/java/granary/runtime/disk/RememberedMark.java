@@ -30,13 +30,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>That folder is open to all. A note is an empty file, whose name holds the number, a tag that takes the orderer's key
  * to make, and a random ending. So every user can read a note without opening a stranger's file, and none can forge one or
- * take its name first. The highest number counts, so a replayed note changes nothing. The note of a joint
- * recovery's stamp has a second tag before its ending.
+ * take its name first. The highest number counts, so a replayed note changes nothing.
  */
 final class RememberedMark {
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
     private static final String PREFIX = "granary-vote-mark-";
-    private static final Pattern SERIAL_AND_TAG = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{64})-(.*)");
+    private static final Pattern SERIAL_AND_TAG = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{64})-.*");
 
     private static final ThrottledLog LOG = new ThrottledLog(LoggerFactory.getLogger(RememberedMark.class));
 
@@ -49,7 +48,6 @@ final class RememberedMark {
     private final List<Note> known = new ArrayList<>();
     private boolean searched;
     private long highest;
-    private long highestOfRecovery;
 
     /** Without the seed of the orderer's key, it believes every note and makes none. */
     RememberedMark(Hash network, NodeId orderer, byte @Nullable [] keySeed, Path mark) {
@@ -87,24 +85,14 @@ final class RememberedMark {
         return searched ? highest : recall();
     }
 
-    /** Whether the highest number is that of a joint recovery's stamp. */
-    synchronized boolean recallsRecovery() {
-        return recall() > 0 && highest == highestOfRecovery;
-    }
-
     /** Call this only once the mark durably has that number. An earlier note, or none, never makes a true mark seem old. */
-    synchronized void note(long serial, boolean ofRecovery) {
+    synchronized void note(long serial) {
         if (secret == null) {
             return;
         }
         highest = Math.max(highest, serial);
-        if (ofRecovery) {
-            highestOfRecovery = Math.max(highestOfRecovery, serial);
-        }
         try {
-            // A stand-in for an absent mark has the same number, and must not make the machine forget the recovery.
-            String name = prefix + HexFormat.of().toHexDigits(serial) + "-" + tag(secret, serial) + "-"
-                    + (serial > 0 && serial == highestOfRecovery ? recoveryTag(secret, serial) : "");
+            String name = prefix + HexFormat.of().toHexDigits(serial) + "-" + tag(secret, serial) + "-";
             var made = new Note(Files.createTempFile(SHARED_MEMORY, name, ""), serial);
             known.stream().filter(note -> note.serial <= serial).forEach(RememberedMark::discard);
             known.clear();
@@ -120,9 +108,6 @@ final class RememberedMark {
             if (secret == null || name.group(2).equals(tag(secret, serial))) {
                 known.add(new Note(file, serial));
                 highest = Math.max(highest, serial);
-                if (secret != null && name.group(3).startsWith(recoveryTag(secret, serial))) {
-                    highestOfRecovery = Math.max(highestOfRecovery, serial);
-                }
             }
         }
     }
@@ -164,12 +149,6 @@ final class RememberedMark {
 
     private static String tag(Hash secret, long serial) {
         return hash(new LayoutWriter().put(secret).i64(serial)).toString();
-    }
-
-    /** It is short, since a file's name has at most 255 bytes. */
-    private static String recoveryTag(Hash secret, long serial) {
-        Hash tag = hash(new LayoutWriter().put(secret).i64(serial).text("recovery"));
-        return HexFormat.of().toHexDigits(tag.word0()) + "-";
     }
 
     private static Hash hash(LayoutWriter input) {

@@ -110,38 +110,6 @@ public final class VoteMarkFile {
         return content == null ? null : content.stamp;
     }
 
-    /**
-     * Returns the stamp, after putting one of these in place of a mark that is missing or damaged, or that the machine
-     * knows to be old. The machine's number does not rise, so a current mark elsewhere stays current.
-     */
-    public synchronized Stamp readOrReplace(Stamp ifMissing, Stamp ifOld) {
-        long remembered = memory.recall();
-        Content content = readFile();
-        if (content != null && content.serial >= remembered) {
-            return content.stamp;
-        }
-        Stamp replacement = content == null ? ifMissing : ifOld;
-        writeFile(new Content(replacement, remembered));
-        // An earlier build's note is found only once the file exists.
-        long rememberedNow = memory.recall();
-        if (rememberedNow > remembered) {
-            writeFile(new Content(replacement, rememberedNow));
-        }
-        return replacement;
-    }
-
-    /** Whether the last stamp that this machine knows of is a joint recovery's, wherever that mark is now. */
-    public boolean machineRemembersRecovery() {
-        return memory.recallsRecovery();
-    }
-
-    /** Whether the mark has a joint recovery's stamp of which the machine knows nothing, as after a reboot. */
-    public boolean holdsForgottenRecovery() {
-        long remembered = memory.recall();
-        Content content = readFile();
-        return content != null && content.stamp.isOfRecovery() && content.serial > remembered;
-    }
-
     /** The memory is read first, since a running node may write both meanwhile. */
     private @Nullable Content readUnlessOld() {
         long remembered = memory.recall();
@@ -193,7 +161,7 @@ public final class VoteMarkFile {
         } catch (IOException e) {
             throw new DiskFailedException("cannot write the vote mark " + path + ": " + e, e);
         }
-        memory.note(content.serial, content.stamp.isOfRecovery());
+        memory.note(content.serial);
     }
 
     /** A task of an incarnation that has ended must not put an older stamp over its successor's. */

@@ -1,5 +1,6 @@
 package granary.storage.repair;
 
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
@@ -79,7 +80,11 @@ final class PieceDeleter {
         askIfAnyExpired();
     }
 
-    /** Call this once the return to the start of the chain is written. */
+    boolean recallsParentOf(BlockHeader block) {
+        return block.parent().equals(followed.get(block.height() - 1));
+    }
+
+    /** Call this once a return to a lower block is written. */
     void onRewind() {
         followed.clear();
         sealedMillis = 0;

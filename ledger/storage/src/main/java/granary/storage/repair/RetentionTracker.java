@@ -1,6 +1,7 @@
 package granary.storage.repair;
 
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
@@ -15,6 +16,7 @@ import granary.protocol.verify.Verifier;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Follows the finalized chain to decide which pieces are kept, which are deleted, and which need repair. */
@@ -120,13 +122,21 @@ public final class RetentionTracker {
     }
 
     /**
-     * A later final block does not extend this node's chain, as after a recovery that gave up blocks which no executor had
-     * logged. Nobody may still have their batches, so the repairs go too. Following the chain again finds those that are
-     * still needed.
+     * A later final block does not extend this node's chain. If a recovery has only cut off its end, and no piece is missing, the node
+     * goes straight on. Otherwise the repairs go too, since nobody may still have their batches. Following the chain again finds those
+     * that are still needed.
      */
     private void leaveGivenUpChain() {
-        host.monitor().count("alarm.fork", 1);
+        Optional<BlockHeader> recovery = identity.verifier().recoveryBelow(pieceStore.followed());
         var writes = new Writes();
+        if (recovery.isEmpty()) {
+            host.monitor().count("alarm.fork", 1);
+        } else if (deleter.recallsParentOf(recovery.get()) && missing.size() == 0) {
+            pieceStore.resumeFrom(recovery.get(), writes);
+            disk.write(writes, deleter::onRewind);
+            follower.jumpTo(recovery.get());
+            return;
+        }
         missing.owed().clear(writes);
         missing.gaps().clear(writes);
         abandonRepairs.run();

@@ -9,7 +9,7 @@ import granary.protocol.genesis.Timing;
 /**
  * The latest cut time that a storage node accepts, having followed the chain to some block. With the batch lifetime, it
  * bounds without a clock how long an unordered piece stays, and how long an acknowledgement from before a disk loss can
- * still be ordered. It depends on the chain alone and never falls, so a node that follows the chain again finds a bound on
+ * still be ordered. It depends on the chain alone and falls only at a recovery, which voids all promises, so a node that follows the chain again finds a bound on
  * all that it may have signed.
  *
  * <p>It is normally a few seconds after the block. But on a slow network a block is several message delays old when a

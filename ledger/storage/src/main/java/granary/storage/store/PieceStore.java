@@ -219,10 +219,7 @@ public final class PieceStore {
      * that is not.
      */
     public void rewind(Writes writes) {
-        followed = BlockHeader.first(epoch);
-        writes.put(StorageTable.FOLLOWED.first(), followed.encode());
-        horizon = CutHorizon.FIRST;
-        writes.delete(StorageTable.HORIZON.first());
+        resumeFrom(BlockHeader.first(epoch), writes);
         index.clear(writes);
         writes.deleteRange(StorageTable.EXPIRED.first(), StorageTable.EXPIRED.end());
         for (BatchKey key : List.copyOf(current.keySet())) {
@@ -233,10 +230,18 @@ public final class PieceStore {
         }
     }
 
+    /** Goes on from a recovery's opening block, having followed its parent and more. The pieces of those further blocks stay. */
+    public void resumeFrom(BlockHeader opening, Writes writes) {
+        followed = opening;
+        writes.put(StorageTable.FOLLOWED.first(), followed.encode());
+        horizon = CutHorizon.FIRST;
+        writes.delete(StorageTable.HORIZON.first());
+    }
+
     private void advanceThrough(ChainSegment segment, Writes writes) {
         CutHorizon before = horizon;
         for (Block block : segment.blocks()) {
-            horizon = horizon.after(followed, block.header(), epoch.timing());
+            horizon = block.isOfRecovery() ? CutHorizon.FIRST : horizon.after(followed, block.header(), epoch.timing());
             followed = block.header();
         }
         if (!horizon.equals(before)) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node was started empty for a survey, and its real disk comes back after the recovery. */
+/** A node's disk has followed a final block, and ordering goes on without that block. */
 class GivenUpBlockTest {
     /** Two runs of one network stand for the chain that was given up and the one that took its place. */
     @ParameterizedTest(name = "its last block was given up: {0}")

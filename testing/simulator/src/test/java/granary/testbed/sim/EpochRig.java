@@ -2,6 +2,7 @@ package granary.testbed.sim;
 
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Decision;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -136,6 +137,7 @@ final class EpochRig {
                 .forEach(node ->
                         signatures.put(node.id().index(), node.identity().sign(vote)));
         var finalization = new VoteCertificate(vote, CommitteeSignatures.of(signatures));
-        executors.forEach(node -> node.run(() -> layerOf(node).host.membership().echo(opening, finalization)));
+        executors.forEach(node ->
+                node.run(() -> layerOf(node).host.membership().echo(opening, new Decision.Ordered(finalization))));
     }
 }

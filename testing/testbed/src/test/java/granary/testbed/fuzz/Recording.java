@@ -2,10 +2,15 @@ package granary.testbed.fuzz;
 
 import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Signed;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
@@ -14,12 +19,17 @@ import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.recovery.Adoption;
+import granary.protocol.recovery.LogReport;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.protocol.recovery.Stop;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Verifier;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
+import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
@@ -97,5 +107,23 @@ final class Recording implements Observer {
                 new OperatorMessage.LastFinal(5, block.height(), block.digest(), true),
                 new OperatorMessage.EvidenceRequest(3, 0),
                 new OperatorMessage.EvidenceItem(3, evidence)));
+        addRecoveryAbove(block.header());
+    }
+
+    /** No member has signed it, so that it stops no node. */
+    private void addRecoveryAbove(BlockHeader base) {
+        Hash first = ledger.world().verifier().opening().digest();
+        CommitteeSignatures none = CommitteeSignatures.NONE;
+        Block opening = Block.recoveryAfter(base, new SimAmendment(ledger.world()).signed(), List.of(first));
+        Signed<LogReport> report = ledger.execution()
+                .getFirst()
+                .identity()
+                .signed(new LogReport(first, 2, base, true, 1, opening.digest()));
+        messages.addAll(List.of(
+                new OperatorMessage.StopRequest(6, new Stop(first, 2, none), base.height()),
+                new OperatorMessage.NonceGiven(6, first),
+                new OperatorMessage.Reported(6, report, opening, none),
+                new OperatorMessage.AdoptRequest(
+                        7, new RecoveryPlan(new Adoption(opening, 2, none), List.of(report), none))));
     }
 }

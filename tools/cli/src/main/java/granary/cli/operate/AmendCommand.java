@@ -7,6 +7,7 @@ import granary.client.answer.Answer;
 import granary.localnet.LocalAmendment;
 import granary.localnet.LocalMemberChange;
 import granary.localnet.LocalNetwork;
+import granary.localnet.LocalRecovery;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.codec.MalformedException;
@@ -88,6 +89,18 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     Set<String> removed = new TreeSet<>();
 
     @Option(
+            names = "--recover",
+            description =
+                    "Begin the epoch without the orderers, after too many have lost their data or ordering has forked. Only seats of ordering can change with it.")
+    boolean recover;
+
+    @Option(
+            names = "--force",
+            description =
+                    "With --recover: if the executors' logs are split or lost, go on from the last block that enough of them share.")
+    boolean force;
+
+    @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
             description = "When the charter lapses, if it has not been enacted (default: 600).")
@@ -97,10 +110,17 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     public Integer call() {
         Set<NodeId> newSeats = seatsIn(replaced);
         Set<NodeId> vacated = seatsIn(expelled);
+        if (force && !recover) {
+            throw new SetupException("--force goes with --recover");
+        }
         var members = new LocalMemberChange(admitted, rekeyed, removed, CharterDraftCommand.keysIn(observers));
-        if (newSeats.isEmpty() && vacated.isEmpty() && capacity == null && members.equals(LocalMemberChange.NONE)) {
+        if (newSeats.isEmpty()
+                && vacated.isEmpty()
+                && capacity == null
+                && members.equals(LocalMemberChange.NONE)
+                && !recover) {
             throw new SetupException(
-                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer or --remove");
+                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer or --remove, or give --recover");
         }
         if (!Collections.disjoint(newSeats, vacated)) {
             throw new SetupException("a node cannot be both replaced and expelled");
@@ -110,6 +130,9 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
             vacated.forEach(network::requireHosted);
             var amendment = new LocalAmendment(
                     network, homes -> network.startIn(homes, network.nodeProgram()), timeout, common::progress);
+            if (recover) {
+                amendment.recoverBy(new LocalRecovery(force));
+            }
             Optional<AmendmentRefusal> refusal = amendment.enact(
                     newSeats, vacated, capacity == null ? OptionalInt.empty() : OptionalInt.of(capacity), members);
             return refusal.isPresent() ? CharterCommand.refused(common, refusal.get()) : confirm(network, amendment);

@@ -3,10 +3,10 @@ package granary.cli.operate;
 import granary.cli.terminal.BaseCommand;
 import picocli.CommandLine.Command;
 
-/** The {@code node} command groups the subcommands that create, start, stop, run, move, fence or recover a single node. */
+/** The {@code node} command groups the subcommands that create, start, stop, run, move or fence a single node. */
 @Command(
         name = "node",
-        description = "Make, start, stop, run, move, fence or recover a single node.",
+        description = "Make, start, stop, run, move or fence a single node.",
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {
             NodeStartCommand.class,
@@ -16,9 +16,6 @@ import picocli.CommandLine.Command;
             NodeFolderCommands.Join.class,
             NodeMoveCommand.class,
             NodeRunCommand.class,
-            NodeFenceCommand.class,
-            NodeRecoveryCommands.Report.class,
-            NodeRecoveryCommands.Survey.class,
-            NodeRecoveryCommands.Recover.class
+            NodeFenceCommand.class
         })
 public final class NodeCommand extends BaseCommand {}

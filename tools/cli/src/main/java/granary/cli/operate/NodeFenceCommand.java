@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
             "Tell a stopped orderer that its data is old. Use it after restoring its whole folder or machine, before starting"
                     + " the node. It notices by itself if only its data folder was restored.",
             "The orderer will not vote in any view in which it may have voted before. Until it is ready again it counts"
-                    + " as faulty, and fencing a third or more of the orderers at once halts ordering until 'node recover'."
+                    + " as faulty, and fencing a third or more of the orderers at once halts ordering until the members make a 'recovery'."
         })
 final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
 

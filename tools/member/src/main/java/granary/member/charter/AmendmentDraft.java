@@ -46,24 +46,34 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
 
     /** Verifies the handovers and the addresses. The amendment itself is judged by {@link #refusal}. */
     public static AmendmentDraft read(Path file, Genesis genesis) {
-        return PublicFiles.readJson(file, "amendment", Document.class, document -> {
-            DirectoryContents contents = LayoutReader.decode(
-                    PublicFiles.bytes(document.amendment(), document.amendment().length() / 2, "the amendment"),
-                    DirectoryContents::read);
-            Amendment amendment = contents.amendment();
-            if (amendment == null) {
-                throw new MalformedException("it has no charter");
-            }
-            var founding = new Verifier(genesis, Ed25519.SCHEME);
-            if (!amendment.charter().network().equals(genesis.network())) {
-                return new AmendmentDraft(founding, amendment, List.of());
-            }
-            MalformedException.require(
-                    contents.addresses().stream().allMatch(address -> address.isGenuine(genesis, Ed25519.SCHEME)),
-                    "an address is not signed by its node");
-            return new AmendmentDraft(
-                    founding.after(contents.handovers()).orThrow().value(), amendment, contents.addresses());
-        });
+        return PublicFiles.readJson(
+                file,
+                "amendment",
+                Document.class,
+                document -> of(
+                        LayoutReader.decode(
+                                PublicFiles.bytes(
+                                        document.amendment(),
+                                        document.amendment().length() / 2,
+                                        "the amendment"),
+                                DirectoryContents::read),
+                        genesis));
+    }
+
+    static AmendmentDraft of(DirectoryContents contents, Genesis genesis) {
+        Amendment amendment = contents.amendment();
+        if (amendment == null) {
+            throw new MalformedException("it has no charter");
+        }
+        var founding = new Verifier(genesis, Ed25519.SCHEME);
+        if (!amendment.charter().network().equals(genesis.network())) {
+            return new AmendmentDraft(founding, amendment, List.of());
+        }
+        MalformedException.require(
+                contents.addresses().stream().allMatch(address -> address.isGenuine(genesis, Ed25519.SCHEME)),
+                "an address is not signed by its node");
+        return new AmendmentDraft(
+                founding.after(contents.handovers()).orThrow().value(), amendment, contents.addresses());
     }
 
     /** Adds the handovers that the reader knows. A drafter who left some out could otherwise have an ended epoch's successor signed again. */
@@ -73,9 +83,11 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
 
     public void write(Path file) {
         PublicFiles.writeJson(
-                file,
-                new Document(HexFormat.of()
-                        .formatHex(new DirectoryContents(verifier.handovers(), amendment, addresses).encode())));
+                file, new Document(HexFormat.of().formatHex(contents().encode())));
+    }
+
+    DirectoryContents contents() {
+        return new DirectoryContents(verifier.handovers(), amendment, addresses);
     }
 
     public Charter charter() {
@@ -94,6 +106,11 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
     }
 
     public AmendmentDraft signedWith(Signer governanceKey) {
+        return new AmendmentDraft(
+                verifier, amendment.signedBy(verifier.epoch(), memberWith(governanceKey), governanceKey), addresses);
+    }
+
+    int memberWith(Signer governanceKey) {
         int member = verifier.epoch().members().stream()
                 .map(Member::governanceKey)
                 .toList()
@@ -102,7 +119,7 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
             throw new SetupException("that key is no member's governance key in epoch %d. Give yours with --key"
                     .formatted(verifier.epoch().number()));
         }
-        return new AmendmentDraft(verifier, amendment.signedBy(verifier.epoch(), member, governanceKey), addresses);
+        return member;
     }
 
     /** Adds up the signatures on two copies of one draft. */

@@ -8,7 +8,6 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.OtherProtocolException;
 import granary.protocol.membership.Address;
 import granary.protocol.port.Disk;
-import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
@@ -92,13 +91,8 @@ public final class ProductionNode {
             case ORDERING -> {
                 VoteMarkFile mark = config.files().voteMark(identity.genesis().network(), identity.self());
                 config.files().requireFolderForVoteMark(identity.self());
-                var note = new RecoveryNote(config.files(), identity.self());
-                note.requireFitToStart(mark);
-                yield (host, disk) -> {
-                    note.requireFitToResume(mark, DiskHeader.isOn(disk, identity.genesis(), identity.self()));
-                    return new OrderingNode(
-                            identity.in(host.membership().epoch()), host, mark.beside(disk, host.workers()));
-                };
+                yield (host, disk) -> new OrderingNode(
+                        identity.in(host.membership().epoch()), host, mark.beside(disk, host.workers()));
             }
             case STORAGE -> {
                 config.files().requireFolderForDirectory();

@@ -25,13 +25,10 @@ import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
-import granary.runtime.NodeHost;
 import granary.runtime.SetupException;
-import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
@@ -170,35 +167,6 @@ class NodeConfigTest {
                 .isInstanceOf(SetupException.class)
                 .hasMessageContaining("a heap of %,d MiB".formatted(needed.mebibytes()));
         ProductionNode.requireHeap(needed, needed.mebibytes() << 20);
-    }
-
-    @Test
-    void anOrdererDoesNotStartOnDataFromBeforeARecoveryWithASurvey() throws IOException {
-        NodeId orderer = NodeId.ordering(0);
-        KeyFile.create(folder.resolve("orderer.key"), seed(0));
-        NodeConfig config = read(GOOD.replace("node.key", "orderer.key"));
-        Path data = config.files().dataDir();
-        Runnable start = () -> assertThat(ProductionNode.machine(config.files().identity(), config))
-                .isNotNull();
-        config.files().create(GENESIS, orderer);
-        Files.move(data, folder.resolve("old"));
-        NodeHost.createData(GENESIS, orderer, data);
-        new RecoveryNote(config.files(), orderer).write();
-        start.run();
-
-        Folders.delete(data);
-        Files.move(folder.resolve("old"), data);
-        assertThatThrownBy(start::run).isInstanceOf(SetupException.class).hasMessageContaining("is from before");
-
-        Folders.delete(data);
-        start.run();
-        NodeHost.createData(GENESIS, orderer, data);
-        start.run();
-
-        Path earlier = Files.copy(data.resolve("recovered"), folder.resolve("earlier"));
-        new RecoveryNote(config.files(), orderer).write();
-        Files.move(earlier, data.resolve("recovered"), StandardCopyOption.REPLACE_EXISTING);
-        assertThatThrownBy(start::run).isInstanceOf(SetupException.class);
     }
 
     private void assertRefused(String toml, String... complaints) {

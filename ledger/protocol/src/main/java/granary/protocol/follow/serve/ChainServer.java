@@ -147,10 +147,12 @@ public final class ChainServer {
     private void readFromDisk(Peer peer, Request request) {
         var metered = new MeteredDisk(disk);
         FinalBlocks stored = chain.storedOn(metered);
+        long epoch = host.membership().epoch().number();
         reading.add(SharedRate.payerOf(peer));
         host.workers().runInBackground(() -> read(stored, request), found -> {
             reading.remove(SharedRate.payerOf(peer));
-            answer(peer, found, metered.costBytes());
+            // A handover since may have ruled out what was read.
+            answer(peer, found.filter(_ -> host.membership().epoch().number() == epoch), metered.costBytes());
             serveParked();
         });
     }

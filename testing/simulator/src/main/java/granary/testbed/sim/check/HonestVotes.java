@@ -31,10 +31,6 @@ final class HonestVotes {
         this.disks = disks;
     }
 
-    void forgetAbove(NodeId voter, long view) {
-        cast.keySet().removeIf(ballot -> ballot.orderer() == voter.index() && ballot.view() > view);
-    }
-
     Set<Vote> votesOf(NodeId voter, long view) {
         return Set.copyOf(cast.getOrDefault(new Ballot(voter.index(), view), List.of()));
     }

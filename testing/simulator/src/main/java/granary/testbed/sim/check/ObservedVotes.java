@@ -42,10 +42,6 @@ final class ObservedVotes implements Observer {
         quorumListeners.add(listener);
     }
 
-    void forgetAbove(long view) {
-        voters.keySet().removeIf(vote -> vote.view() > view);
-    }
-
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
         switch (message) {

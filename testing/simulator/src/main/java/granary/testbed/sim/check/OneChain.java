@@ -9,8 +9,10 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.state.Attestation;
+import granary.protocol.verify.CharteredEpoch;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.Violation;
@@ -27,7 +29,7 @@ import java.util.function.Consumer;
  * There is one final block at each height, and no view is decided two ways. The other checkers read the chain here.
  *
  * <p>Once a scenario {@linkplain #allowForks lets ordering fork}, a finalization decides nothing. The chain is then whatever
- * honest executors attest, and that must still be one branch.
+ * honest executors attest or hand over, and that must still be one branch.
  */
 public final class OneChain implements Observer {
     private final Map<Hash, Block> proposed = new HashMap<>();
@@ -74,6 +76,18 @@ public final class OneChain implements Observer {
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
         if (message instanceof OrderingMessage.Proposed proposal) {
             addProposed(proposal.block());
+        } else if (message instanceof OperatorMessage.AdoptRequest request) {
+            addProposed(request.plan().adoption().block());
+        }
+        if (mayFork
+                && from.isHonest()
+                && from.epoch() instanceof CharteredEpoch entered
+                && !has(entered.handover().header())) {
+            Block opening = entered.handover().block();
+            Violation.unless(
+                    !conflict(opening.header(), tip()),
+                    () -> "the handover of " + opening.header() + " gives up " + tip());
+            finalizeUpTo(opening);
         }
     }
 
@@ -132,19 +146,6 @@ public final class OneChain implements Observer {
         if (vote.choice() == Vote.Choice.FINALIZE) {
             finalizeUpTo(proposedBlock(vote.block()));
         }
-    }
-
-    void giveUpAbove(long height) {
-        while (tip().height() > height) {
-            headers.removeLast();
-            blocks.removeLast();
-        }
-    }
-
-    void forgetAbove(long view) {
-        Violation.unless(tip().view() <= view, () -> "a block is final in view " + tip().view() + ", above " + view);
-        certifiedByView.keySet().removeIf(certified -> certified > view);
-        finalizedView = Math.min(finalizedView, view);
     }
 
     /** What honest orderers hand to followers must be the chain. */

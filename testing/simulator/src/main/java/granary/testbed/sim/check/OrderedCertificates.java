@@ -38,10 +38,6 @@ final class OrderedCertificates {
                 .toList();
     }
 
-    void forgetAbove(long height) {
-        orderedAtHeight.values().removeIf(ordered -> ordered > height);
-    }
-
     void onFinal(Block block) {
         AvailabilityCertificate certificate = block.certificate();
         Map<Hash, Set<Integer>> holders = holdersIn(certificate);

@@ -1,7 +1,6 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.chain.Vote;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
@@ -19,9 +18,6 @@ public final class OrderingCheckers {
     final OneChain chain;
     final OrderedCertificates ordered;
     final HonestVotes honestVotes;
-    private final ObservedVotes votes;
-    private final Genesis genesis;
-    private KeptReservations reservations;
 
     /** What the design lets happen to an honest node, and a scenario may nevertheless rule out. */
     enum Excuse {
@@ -30,11 +26,10 @@ public final class OrderingCheckers {
     }
 
     OrderingCheckers(SimWorld world, Set<Excuse> excuses) {
-        votes = new ObservedVotes(world);
+        var votes = new ObservedVotes(world);
         chain = new OneChain(world.genesis());
         ordered = new OrderedCertificates(world);
-        genesis = world.genesis();
-        reservations = new KeptReservations(genesis);
+        var reservations = new KeptReservations(world.genesis());
         honestVotes = new HonestVotes(world, disks, chain);
         var pastLies = new PastLies(world::verifier);
         var blame = new FairBlame(world, pastLies, excuses.contains(Excuse.CIRCUMSTANTIAL_BLAME));
@@ -64,29 +59,6 @@ public final class OrderingCheckers {
     /** The votes that an honest orderer has sent in a view, before and after any restart or loss of its disk. */
     public Set<Vote> votesOf(NodeId voter, long view) {
         return honestVotes.votesOf(voter, view);
-    }
-
-    /**
-     * Tells the checkers that all orderers are stopped for a joint recovery, after which these may vote anew above the
-     * view. Nothing may have been finalized there.
-     */
-    public void onJointRecovery(List<NodeId> recovered, long view) {
-        chain.forgetAbove(view);
-        votes.forgetAbove(view);
-        recovered.forEach(voter -> honestVotes.forgetAbove(voter, view));
-    }
-
-    /**
-     * Tells the checkers of a recovery from the executors' logs, which end at this height. Later blocks are given up, but
-     * every orderer is still held to its earlier votes.
-     */
-    public void onGoingBack(long baseHeight) {
-        chain.giveUpAbove(baseHeight);
-        ordered.forgetAbove(chain.tip().height());
-        reservations = new KeptReservations(genesis);
-        for (long height = 1; height <= chain.tip().height(); height++) {
-            reservations.onFinal(chain.block(height));
-        }
     }
 
     private final class ServedBlocks implements Observer {

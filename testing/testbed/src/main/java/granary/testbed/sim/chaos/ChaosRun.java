@@ -135,7 +135,7 @@ public final class ChaosRun {
             long savedHeight = recover(breakForGood());
             if (world.random().nextInt(3) == 0) {
                 revivals.forEach(Runnable::run);
-                new ForkStorm(chaos, savedHeight).run();
+                new ForkStorm(chaos, savedHeight, this::saveOneMore).run();
             }
         } catch (Violation | RuntimeException e) {
             failure = e;

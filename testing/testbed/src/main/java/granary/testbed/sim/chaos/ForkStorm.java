@@ -1,12 +1,17 @@
 package granary.testbed.sim.chaos;
 
 import granary.protocol.genesis.Layer;
+import granary.protocol.recovery.RecoveryPlan;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Branch;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Growth;
+import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.Violation;
 import granary.testbed.sim.check.OneChain;
+import granary.testbed.sim.ledger.Simulation;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +19,7 @@ import java.util.random.RandomGenerator;
  * The last act of some chaos runs. Every orderer turns Byzantine, and ordering forks again and again, while nodes crash and
  * as many executors as the layer survives lie or lose their logs. The ledger may halt. The checkers demand that at most one
  * branch is attested and saved, that it keeps its pieces, and that a fork among executors raises the alarm and leaves evidence.
+ * The members then replace all orderers by a recovery, and the ledger must go on.
  */
 final class ForkStorm {
     private static final long CALM_MILLIS = 5000;
@@ -31,10 +37,12 @@ final class ForkStorm {
     private final OneChain chain;
     private final ForkingOrdering ordering;
     private final long savedHeight;
+    private final Runnable saveOneMore;
     private final long takeoverHeight;
 
     /** Takes over ordering. All nodes must be running, and a transfer must have been saved at that height. */
-    ForkStorm(ChaosContext chaos, long savedHeight) {
+    ForkStorm(ChaosContext chaos, long savedHeight, Runnable saveOneMore) {
+        this.saveOneMore = saveOneMore;
         this.chaos = chaos;
         this.savedHeight = savedHeight;
         world = chaos.world();
@@ -69,6 +77,23 @@ final class ForkStorm {
             chaos.count("fork-among-executors");
         }
         chaos.count(chain.tip().timeMillis() > world.wallMillis() - CALM_MILLIS / 2 ? "fork-outlived" : "fork-halted");
+        recover();
+    }
+
+    /** The forking orderers go on until they have lost their seats. */
+    private void recover() {
+        Simulation ledger = chaos.ledger();
+        SimAmendment replacement =
+                ledger.replacing(world.epoch().ordering().nodes()).begin();
+        var recovery = new SimRecovery(world, 1, replacement.signed());
+        RecoveryPlan plan = recovery.gather(true)
+                .orElseThrow(() ->
+                        new Violation("no recovery is possible: " + recovery.lack() + "\n" + world.describeNodes()));
+        chaos.count(plan.isForced() ? "recovery-forced" : "recovery");
+        recovery.enact(plan);
+        replacement.leavers().forEach(SimNode::crash);
+        chaos.workload().finish();
+        saveOneMore.run();
     }
 
     /** One fork in five begins below a saved block, as after a rollback. One in four is dated so far ahead that batches expire. */

@@ -6,6 +6,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.Workload;
@@ -58,8 +59,8 @@ class AllOrderersWipedTest {
         Collections.shuffle(executors, random);
         executors.subList(0, world.genesis().execution().liveQuorum()).forEach(SimNode::start);
 
-        assertThat(new RecoveryOperators(ledger).recover()).isGreaterThanOrEqualTo(attestedHeight);
         ledger.ordering().forEach(SimNode::start);
+        assertThat(new SimRecovery(world, 1).carryOut(false).height()).isGreaterThan(attestedHeight);
         workload.finish();
         workload.retryOld(10);
         workload.finish();

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.ordering.OrderingNode;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.recovery.RecoveryPlan;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
@@ -21,7 +23,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class GivenUpBranchTest {
     private final Simulation ledger = Simulation.small(1);
     private final SimWorld world = ledger.world();
-    private final RecoveryOperators operators = new RecoveryOperators(ledger);
 
     GivenUpBranchTest() {
         ledger.checkers().chain().allowForks();
@@ -35,7 +36,7 @@ class GivenUpBranchTest {
         world.runFor(120_000);
         wipeOrderers();
         ledger.execution().forEach(SimNode::start);
-        operators.recover();
+        recover();
         ledger.start();
 
         world.allowWaitsOf(20_000);
@@ -43,8 +44,8 @@ class GivenUpBranchTest {
     }
 
     /**
-     * An executor returns after the survey with later blocks, which its peers take. The orderers have gone on from the base, so
-     * the ledger halts until a second recovery. By then one orderer has fewer blocks of the rival branch than the rest (B842).
+     * An executor returns after the recovery with later blocks, which nobody takes. The members then stop the new epoch too, and its
+     * orderers run on above the second base. One of them has fewer of those blocks than the rest (B842).
      */
     @ParameterizedTest(name = "the rival branch grows for {0} ms, and {1} ms more without one orderer")
     @CsvSource({"6000, 0", "6000, 30000", "40000, 0"})
@@ -56,10 +57,12 @@ class GivenUpBranchTest {
         late.cutPower();
         wipeOrderers();
         others.forEach(SimNode::start);
-        long base = operators.recover();
+        long base = recover();
         late.start();
         world.runFor(3000);
         ledger.start();
+        var second = new SimRecovery(world, 1);
+        RecoveryPlan plan = second.gather(false).orElseThrow();
         world.runFor(togetherMillis);
         ledger.ordering().getFirst().crash();
         world.runFor(furtherMillis);
@@ -69,7 +72,9 @@ class GivenUpBranchTest {
             orderer.crash();
             orderer.disk().tamper(OrderingNode.forceFence(world.genesis(), orderer.id()));
         }
-        assertThat(operators.recover()).isGreaterThan(base + 10);
+        assertThat(plan.adoption().block().height()).isGreaterThan(base + 1);
+        second.enact(plan);
+        recover();
         ledger.start();
 
         world.allowWaitsOf(90_000);
@@ -85,6 +90,12 @@ class GivenUpBranchTest {
             ledger.awaitReady();
             onlyOne.lift();
         }
+    }
+
+    /** Returns the height of the base. */
+    private long recover() {
+        ledger.ordering().forEach(SimNode::start);
+        return new SimRecovery(world, 1).carryOut(false).height() - 1;
     }
 
     private void wipeOrderers() {

@@ -3,28 +3,28 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
-import granary.ordering.vote.JointRecovery;
-import granary.ordering.vote.JointRecovery.Plan;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.OperatorMessage;
 import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
- * Three of four orderers are restored from backups, and their operators survey real executors. A recovery may give up final
+ * Three of four orderers are restored from backups, and the members recover. A recovery may give up final
  * blocks, so the checkers take the chain from what is attested.
  */
 class RestoredOrderersTest {
@@ -35,7 +35,7 @@ class RestoredOrderersTest {
     private final List<SimDisk.Copy> backups =
             lost.stream().map(node -> node.disk().copy()).toList();
     private final Transaction transfer = ledger.transfer(0, 1, 5);
-    private final RecoveryOperators operators = new RecoveryOperators(ledger);
+    private int round;
 
     RestoredOrderersTest() {
         ledger.checkers().chain().allowForks();
@@ -48,7 +48,7 @@ class RestoredOrderersTest {
         restoreAndStop();
         ledger.execution().getFirst().restart();
 
-        operators.recover();
+        recover();
         ledger.start();
 
         assertThat(ledger.save(transfer).receipt().height())
@@ -64,8 +64,9 @@ class RestoredOrderersTest {
     void noNodeTakesTheTipOfTheBackupsForThatOfTheChain() {
         long height = ledger.save(transfer).receipt().height();
         restoreAndStop();
-        operators.recover();
         lost.forEach(SimNode::start);
+        new SimRecovery(world, 1).carryOut(false);
+        world.runFor(500);
         ledger.execution().forEach(SimNode::wipe);
 
         SimNode executor = ledger.execution().getFirst();
@@ -73,8 +74,7 @@ class RestoredOrderersTest {
                 .as("ready below a saved transfer")
                 .isFalse();
         lost.forEach(SimNode::crash);
-        assertThat(operators.survey().answers().values()).noneMatch(seen -> seen.complete() && seen.height() < height);
-
+        assertThat(logEnds()).noneMatch(seen -> seen.complete() && seen.height() < height);
         ledger.start();
         ledger.awaitReady();
     }
@@ -83,19 +83,12 @@ class RestoredOrderersTest {
     void aQuorumThatHasAbandonedARecoveryWaitsForTheNextOne() {
         long height = ledger.save(transfer).receipt().height();
         restoreAndStop();
-        operators.recover();
-        for (SimNode node : ledger.ordering()) {
-            if (JointRecovery.isArmed(
-                    node.disk().inspect(),
-                    Objects.requireNonNull(node.voteMark().stamp()))) {
-                node.voteMark().replace(JointRecovery.freshStamp(world.random()));
-            }
-        }
+        assertThat(nextRound().gather(false)).isPresent();
         long finalHeight = ledger.checkers().chain().tip().height();
 
         ledger.start();
         world.runFor(10_000);
-        assertThat(ledger.ordering()).allMatch(orderer -> orderer.height() == finalHeight);
+        assertThat(ledger.ordering()).allMatch(orderer -> orderer.height() <= finalHeight);
 
         ledger.ordering().forEach(SimNode::crash);
         assertGoesOnWith(height);
@@ -118,7 +111,7 @@ class RestoredOrderersTest {
             executor.start();
         }
 
-        assertRefused("may have forgotten a block");
+        assertRefused("intact logs");
     }
 
     /** The snapshot and the executor that was away agree on an old block, and they are not enough. */
@@ -130,7 +123,7 @@ class RestoredOrderersTest {
         long height = saveAndResume(ledger.execution().subList(0, 1));
         ledger.execution().subList(1, 3).forEach(SimNode::crash);
         away.start();
-        assertRefused("execution:1 did not answer");
+        assertRefused("none from [execution:1");
 
         ledger.execution().get(1).start();
         assertGoesOnWith(height);
@@ -157,7 +150,7 @@ class RestoredOrderersTest {
         restoreAndStop();
         ledger.execution().forEach(SimNode::wipe);
 
-        assertRefused("may have forgotten a block");
+        assertRefused("intact logs");
     }
 
     /** The executors log blocks under the finalization of one that no disk holds. They attest none, so none is given up. */
@@ -183,7 +176,7 @@ class RestoredOrderersTest {
         ledger.ordering().forEach(node -> node.replaceDisk(SimDisk.Copy.EMPTY));
         bridging.lift();
 
-        operators.recover();
+        recover();
         world.allowWaitsOf(20_000);
         ledger.start();
 
@@ -199,8 +192,7 @@ class RestoredOrderersTest {
         executor.cutPower();
         executor.start();
 
-        assertThat(operators.survey().answers().get(executor.id()))
-                .matches(end -> end.height() >= height && end.complete());
+        assertThat(logEnds()).hasSize(4).allMatch(end -> end.height() >= height && end.complete());
     }
 
     private static ChainMessage.@Nullable Blocks bridgedAbove(long height, ChainSegment segment) {
@@ -231,7 +223,7 @@ class RestoredOrderersTest {
     }
 
     private void assertGoesOnWith(long savedHeight) {
-        assertThat(operators.recover()).isGreaterThanOrEqualTo(savedHeight);
+        assertThat(recover()).isGreaterThanOrEqualTo(savedHeight);
         world.allowWaitsOf(10_000);
         ledger.start();
         ledger.save(ledger.transfer(2, 1, 7));
@@ -245,9 +237,26 @@ class RestoredOrderersTest {
     }
 
     private void assertRefused(String reason) {
-        assertThat(operators.plan())
-                .isInstanceOfSatisfying(
-                        Plan.Refused.class,
-                        refused -> assertThat(refused.reason()).contains(reason));
+        SimRecovery recovery = nextRound();
+        assertThat(recovery.gather(false)).isEmpty();
+        assertThat(recovery.lack()).contains(reason);
+    }
+
+    /** Returns the height of the base. */
+    private long recover() {
+        return nextRound().carryOut(false).height() - 1;
+    }
+
+    private SimRecovery nextRound() {
+        ledger.ordering().forEach(SimNode::start);
+        return new SimRecovery(world, ++round);
+    }
+
+    private List<OperatorMessage.LastFinal> logEnds() {
+        ScriptedMachine member = world.scriptedClient(4);
+        world.runFor(5000);
+        member.sendToAll(world.genesis().execution().nodes(), new OperatorMessage.LastFinalRequest(1));
+        world.runFor(500);
+        return member.received(OperatorMessage.LastFinal.class);
     }
 }

@@ -1,0 +1,156 @@
+package granary.execution.chain;
+
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.OperatorMessage.AdoptRequest;
+import granary.protocol.message.OperatorMessage.Reported;
+import granary.protocol.message.OperatorMessage.StopRequest;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Writes;
+import granary.protocol.recovery.Adoption;
+import granary.protocol.recovery.LogReport;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An executor's part in a recovery: it stops, reports on its log, and echoes the block that members adopt. The membership machine
+ * has verified each request. Nothing is signed until the promise behind it is synced.
+ */
+public final class RecoveryRounds {
+    private final Host host;
+    private final BlockLog log;
+    private final LongSupplier confirmedHeight;
+    private NodeIdentity identity;
+    private @Nullable RecoveryPromise promise;
+    private @Nullable RecoveryPromise synced;
+
+    /** The supplier gives the height of the highest block that the node knows to be confirmed, in its log or not. */
+    RecoveryRounds(NodeIdentity identity, Host host, Disk disk, BlockLog log, LongSupplier confirmedHeight) {
+        this.identity = identity;
+        this.host = host;
+        this.log = log;
+        this.confirmedHeight = confirmedHeight;
+        promise = RecoveryPromise.storedOn(disk)
+                .filter(stored -> stored.epoch() == identity.epoch().number())
+                .orElse(null);
+    }
+
+    public void onStop(Peer member, StopRequest request) {
+        if (identity.isSeated()) {
+            keep(raisedTo(request.stop().round()), () -> report(member, request.request(), request.height()));
+        }
+    }
+
+    public void onAdopt(Peer member, AdoptRequest request) {
+        if (!identity.isSeated()) {
+            return;
+        }
+        Adoption offered = request.plan().adoption();
+        RecoveryPromise raised = raisedTo(offered.round());
+        Adoption last = raised.adopted();
+        boolean isFree = offered.round() == raised.round() && (last == null || last.round() < offered.round());
+        keep(
+                isFree ? new RecoveryPromise(raised.epoch(), raised.round(), raised.echoedHeight(), offered) : raised,
+                () -> report(member, request.request(), Long.MAX_VALUE));
+    }
+
+    /** A crash may have left a promise on disk that was never synced. */
+    void start() {
+        if (promise != null) {
+            keep(promise, () -> {});
+        }
+    }
+
+    void enter(NodeIdentity next) {
+        identity = next;
+        promise = null;
+    }
+
+    boolean isStopped() {
+        return promise != null;
+    }
+
+    private RecoveryPromise raisedTo(int round) {
+        return promise == null
+                ? new RecoveryPromise(
+                        identity.epoch().number(), round, log.head().height(), null)
+                : new RecoveryPromise(
+                        promise.epoch(), Math.max(round, promise.round()), promise.echoedHeight(), promise.adopted());
+    }
+
+    /** The action is dropped if a later promise overtakes this one. Members ask again. */
+    private void keep(RecoveryPromise next, Runnable durable) {
+        promise = next;
+        if (next.equals(synced)) {
+            durable.run();
+            return;
+        }
+        log.syncWith(new Writes().put(LogTable.PROMISE.key(), next.encode()), () -> {
+            if (next.equals(promise)) {
+                synced = next;
+                durable.run();
+                Optional.ofNullable(next.adopted())
+                        .ifPresent(adopted -> host.membership().echo(adopted.block(), adopted.decision()));
+            }
+        });
+    }
+
+    private void report(Peer member, long request, long askedHeight) {
+        RecoveryPromise kept = Objects.requireNonNull(promise);
+        LogState state = log.synced().orElse(null);
+        if (state == null || !state.tip().digest().equals(log.digest(state.tip().height()))) {
+            return;
+        }
+        boolean endsInVain = opensNothing(state.tip());
+        long highest = state.tip().height() - (endsInVain ? 1 : 0);
+        long lowest = endsInVain ? Math.min(highest, confirmedHeight.getAsLong()) : confirmedHeight.getAsLong();
+        if (lowest > highest) {
+            return;
+        }
+        long height = Math.clamp(askedHeight, lowest, highest);
+        Block block = log.stored().block(height);
+        if (block == null && height > 0) {
+            return;
+        }
+        BlockHeader base = block == null ? BlockHeader.first(identity.epoch()) : block.header();
+        // A tip below the echoed one has left that for a confirmed block, and so the echoed one never can be.
+        boolean whole =
+                state.standing() == LogState.Standing.INTACT && height >= Math.min(kept.echoedHeight(), highest);
+        Adoption adopted = kept.adopted();
+        Hash opening = identity.verifier().opening().digest();
+        host.network()
+                .send(
+                        member,
+                        adopted == null
+                                ? new Reported(
+                                        request,
+                                        identity.signed(
+                                                new LogReport(opening, kept.round(), base, whole, 0, Hash.ZERO)),
+                                        base.epoch() > kept.epoch() ? block : null,
+                                        CommitteeSignatures.NONE)
+                                : new Reported(
+                                        request,
+                                        identity.signed(new LogReport(
+                                                opening,
+                                                kept.round(),
+                                                base,
+                                                whole,
+                                                adopted.round(),
+                                                adopted.block().digest())),
+                                        adopted.block(),
+                                        adopted.members()));
+    }
+
+    /** Faulty orderers can finalize an opening block that members never agreed to. It can have no handover, and no child. */
+    private boolean opensNothing(BlockHeader tip) {
+        Block block = tip.epoch() > identity.epoch().number() ? log.stored().block(tip.height()) : null;
+        return block != null && !identity.verifier().charters().mayOpenNext(block);
+    }
+}

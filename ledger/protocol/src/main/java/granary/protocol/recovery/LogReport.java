@@ -1,0 +1,42 @@
+package granary.protocol.recovery;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Signable;
+import granary.protocol.genesis.Signed;
+
+/**
+ * A stopped executor's word that a block is in its synced log, has passed its time check, and extends all that it knows to be confirmed.
+ *
+ * @param opening with the round, names the stop that it answers
+ * @param whole whether the log is intact, and the base also extends all that the executor has echoed
+ * @param adoptedRound the last round of a recovery in which it echoed an opening block, or zero
+ * @param adopted that block's digest, or zeros
+ */
+public record LogReport(Hash opening, int round, BlockHeader base, boolean whole, int adoptedRound, Hash adopted)
+        implements Signable {
+    public LogReport {
+        MalformedException.require(adoptedRound >= 0 && adoptedRound <= round, "a report names a round after its own");
+    }
+
+    public static Signed<LogReport> readSigned(LayoutReader in) {
+        return Signed.read(in, LogReport::read);
+    }
+
+    private static LogReport read(LayoutReader in) {
+        return new LogReport(Hash.read(in), in.i32(), BlockHeader.read(in), in.flag(), in.i32(), Hash.read(in));
+    }
+
+    @Override
+    public Kind statementKind() {
+        return Kind.REPORT;
+    }
+
+    @Override
+    public void write(LayoutWriter out) {
+        out.put(opening).i32(round).put(base).flag(whole).i32(adoptedRound).put(adopted);
+    }
+}

@@ -1,0 +1,106 @@
+package granary.member.charter;
+
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.membership.RecoveryPlanner;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.runtime.OperatorClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** The two steps of a recovery that need the network. Any member may take them, and each may be repeated. */
+public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<String> progress) {
+    private static final Duration ANSWER_TIME = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
+
+    /** How long late nodes are waited for, before a plan is made that lacks a nonce or is forced. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    /** Stops the executors, and makes a plan from the nodes' answers. Returns nothing if the epoch has ended without it. */
+    public Optional<RecoveryPlan> stop(RecoveryDraft draft, boolean mayForce) throws TimeoutException {
+        var planner = new RecoveryPlanner(
+                draft.charter().verifier(),
+                draft.charter().amendment(),
+                draft.stop().round());
+        Instant patienceEnds = Instant.now().plus(PATIENCE);
+        String told = "";
+        while (!hasEnded(draft)) {
+            poll(draft, planner);
+            boolean hasWaited =
+                    Instant.now().isAfter(patienceEnds) || Instant.now().isAfter(deadline);
+            Optional<RecoveryPlan> plan = planner.plan(mayForce && hasWaited);
+            if (plan.isPresent() && (hasWaited || planner.hasEveryNonce())) {
+                return plan;
+            }
+            String lack = planner.lack()
+                    + (planner.plan(true).isPresent()
+                            ? ". If no further executor can be started, only --force can go on"
+                            : "");
+            if (hasWaited && !lack.equals(told)) {
+                told = lack;
+                progress.accept("No plan yet: " + lack + ".");
+            }
+            pauseOrGiveUp(lack);
+        }
+        return Optional.empty();
+    }
+
+    /** Gives the executors the signed plan, and returns once the next epoch has begun. */
+    public void enact(RecoveryDraft draft) throws TimeoutException {
+        RecoveryPlan plan = Objects.requireNonNull(draft.plan());
+        Committee executors = draft.epoch().execution();
+        var rounds = new TreeMap<NodeId, Integer>();
+        while (!hasEnded(draft)) {
+            awaitAll(executors.nodes().stream()
+                    .map(node -> operator.adopt(node, plan, ANSWER_TIME)
+                            .thenApply(answer -> () ->
+                                    rounds.put(node, answer.report().statement().round()))));
+            long overtaken = rounds.values().stream()
+                    .filter(round -> round > plan.adoption().round())
+                    .count();
+            if (overtaken > executors.faults()) {
+                throw new TimeoutException("a later draft has stopped the executors since, so go on with that one");
+            }
+            if (!hasEnded(draft)) {
+                pauseOrGiveUp("%d executors have answered, and %d must echo the plan"
+                        .formatted(rounds.size(), executors.liveQuorum()));
+            }
+        }
+    }
+
+    private void poll(RecoveryDraft draft, RecoveryPlanner planner) {
+        Stream<CompletableFuture<Runnable>> reports = draft.epoch().execution().nodes().stream()
+                .flatMap(node -> planner.heightsToAsk(node).stream()
+                        .map(height -> operator.report(node, draft.stop(), height, ANSWER_TIME)
+                                .thenApply(answer -> () -> planner.onReported(node, height, answer))));
+        Stream<CompletableFuture<Runnable>> nonces = planner.orderers().stream()
+                .map(orderer -> operator.nonce(orderer, draft.stop(), ANSWER_TIME)
+                        .thenApply(nonce -> () -> planner.onNonce((NodeId) orderer.principal(), nonce)));
+        awaitAll(Stream.concat(reports, nonces));
+    }
+
+    /** Runs, on this thread, what each answer that came in time gives. */
+    private static void awaitAll(Stream<CompletableFuture<Runnable>> answers) {
+        answers.toList()
+                .forEach(answer -> answer.exceptionally(_ -> () -> {}).join().run());
+    }
+
+    private void pauseOrGiveUp(String lack) throws TimeoutException {
+        if (Instant.now().isAfter(deadline)) {
+            throw new TimeoutException(lack);
+        }
+        LockSupport.parkNanos(BETWEEN_POLLS.toNanos());
+    }
+
+    private boolean hasEnded(RecoveryDraft draft) {
+        return operator.directory().epoch().number() > draft.epoch().number();
+    }
+}

@@ -1,0 +1,24 @@
+package granary.member.charter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.crypto.Hash;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SignedPlansTest {
+    private static final Hash ONE = new Hash(1, 0, 0, 0);
+    private static final Hash OTHER = new Hash(2, 0, 0, 0);
+
+    @Test
+    void aKeySignsOneBlockInEachRoundOfAnEpoch(@TempDir Path dir) {
+        Path key = dir.resolve("governance.key");
+
+        assertThat(new SignedPlans(key).claim(0, 7, ONE)).isTrue();
+        assertThat(new SignedPlans(key).claim(0, 7, OTHER)).isFalse();
+        assertThat(new SignedPlans(key).claim(0, 7, ONE)).isTrue();
+        assertThat(new SignedPlans(key).claim(0, 8, OTHER)).isTrue();
+        assertThat(new SignedPlans(key).claim(1, 7, OTHER)).isTrue();
+    }
+}
