@@ -104,9 +104,7 @@ final class ForkDetector {
     void compare(ChainSegment other) {
         BlockHeader first = other.blocks().getFirst().header();
         long height = Math.min(first.height(), log.top().height());
-        if (height < first.height() - 1
-                || !isNews(height)
-                || verifier.recoveryBelow(first).isPresent()) {
+        if (height < first.height() - 1 || !isNews(height) || verifier.isGivenUp(first)) {
             return;
         }
         Hash own = log.digest(height);

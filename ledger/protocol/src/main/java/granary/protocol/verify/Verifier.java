@@ -136,13 +136,13 @@ public final class Verifier {
                 : verdict;
     }
 
-    /** Returns the opening block of a known recovery that has given up all of this block's epoch from this block's height on. */
-    public Optional<BlockHeader> recoveryBelow(BlockHeader block) {
+    /** Whether the block lies above the base of a known recovery that ended its epoch. */
+    public boolean isGivenUp(BlockHeader block) {
         long next = block.votingEpoch() + 1;
         return (epoch.knows(next) ? at(next).handover() : Optional.<Handover>empty())
                 .filter(handover ->
                         handover.block().isOfRecovery() && handover.header().height() <= block.height())
-                .map(Handover::header);
+                .isPresent();
     }
 
     public CharterVerifier charters() {

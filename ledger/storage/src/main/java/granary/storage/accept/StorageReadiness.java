@@ -95,6 +95,10 @@ public final class StorageReadiness {
         return lost;
     }
 
+    public boolean isComplete() {
+        return completeness == Completeness.COMPLETE;
+    }
+
     public boolean isAtTip() {
         return reachedTip && !behind;
     }
@@ -110,7 +114,7 @@ public final class StorageReadiness {
         writes.put(StorageTable.LOSS.first(), new byte[0]);
     }
 
-    /** The piece store is about to go back to the start of the chain. */
+    /** The piece store is about to go back in the chain. */
     public void onRewind() {
         if (isPastRewind(pieceStore.followed())) {
             rewoundFrom = pieceStore.followed();

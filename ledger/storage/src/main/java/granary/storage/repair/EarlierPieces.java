@@ -25,7 +25,7 @@ final class EarlierPieces {
 
     private record QueueEnds(long owed, long gaps) {}
 
-    /** Whoever goes back to the start of the chain must make a new one. */
+    /** Whoever goes back in the chain must make a new one. */
     EarlierPieces(Disk disk, PieceStore pieceStore, MissingPieces missing, long epoch) {
         this.disk = disk;
         this.pieceStore = pieceStore;

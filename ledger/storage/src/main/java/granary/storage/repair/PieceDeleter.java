@@ -1,6 +1,5 @@
 package granary.storage.repair;
 
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that has followed the losing branch deletes nothing that the other names.
  */
 final class PieceDeleter {
-    /** A node that has expired pieces asks an executor for a seal at most this often. */
+    /** A node asks an executor for a seal at most this often. */
     private static final long ASK_MILLIS = 500;
     /** A seal counts if it is of one of the last so many blocks that the node has followed. */
     private static final int REMEMBERED_BLOCKS = 4096;
@@ -53,6 +52,7 @@ final class PieceDeleter {
     private int lastAsked;
     private long nextAskMillis = Long.MIN_VALUE;
     private long sealedMillis;
+    private long sealedHeight;
     private boolean deleting;
 
     PieceDeleter(NodeIdentity identity, Host host, Disk disk) {
@@ -77,17 +77,18 @@ final class PieceDeleter {
             onSealed(reached);
         }
         followed.headMap(segment.last().height() - REMEMBERED_BLOCKS, true).clear();
-        askIfAnyExpired();
     }
 
-    boolean recallsParentOf(BlockHeader block) {
-        return block.parent().equals(followed.get(block.height() - 1));
+    /** The height through which the chain that this node has followed is known to be sealed. */
+    long sealedHeight() {
+        return sealedHeight;
     }
 
     /** Call this once a return to a lower block is written. */
     void onRewind() {
         followed.clear();
         sealedMillis = 0;
+        sealedHeight = 0;
     }
 
     void onSeal(NodeId executor, Seal seal) {
@@ -108,6 +109,7 @@ final class PieceDeleter {
         Hash own = followed.get(sealed.height());
         if (sealed.block().equals(own)) {
             sealedMillis = Math.max(sealedMillis, sealed.timeMillis());
+            sealedHeight = Math.max(sealedHeight, sealed.height());
             deleteMore();
         } else if (own != null) {
             host.monitor().count("alarm.fork", 1);
@@ -116,9 +118,11 @@ final class PieceDeleter {
         }
     }
 
-    private void askIfAnyExpired() {
+    /** Asks for a seal if a piece has expired, or if the caller needs one. */
+    void askForSeal(boolean isNeeded) {
         long nowMillis = host.clock().steadyMillis();
-        if (nowMillis >= nextAskMillis && !expiredBefore(Long.MAX_VALUE, 1).isEmpty()) {
+        if (nowMillis >= nextAskMillis
+                && (isNeeded || !expiredBefore(Long.MAX_VALUE, 1).isEmpty())) {
             nextAskMillis = nowMillis + ASK_MILLIS;
             lastAsked = (lastAsked + 1) % verifier.epoch().execution().size();
             asked.set(lastAsked);

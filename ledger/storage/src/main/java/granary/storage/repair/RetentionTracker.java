@@ -1,7 +1,6 @@
 package granary.storage.repair;
 
 import granary.protocol.certificate.CertifiedBatch;
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
@@ -16,7 +15,7 @@ import granary.protocol.verify.Verifier;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
-import java.util.Optional;
+import granary.storage.store.ResumePoint;
 import java.util.function.Consumer;
 
 /** Follows the finalized chain to decide which pieces are kept, which are deleted, and which need repair. */
@@ -38,6 +37,7 @@ public final class RetentionTracker {
     private final Consumer<ChainSegment> written;
     private final ChainFollower follower;
     private final PieceDeleter deleter;
+    private final SealedPoint sealed;
     private final Runnable abandonRepairs;
     private NodeIdentity identity;
     private EarlierPieces earlier;
@@ -67,6 +67,7 @@ public final class RetentionTracker {
         this.abandonRepairs = abandonRepairs;
         earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
         deleter = new PieceDeleter(identity, host, disk);
+        sealed = new SealedPoint(identity.epoch(), disk, missing);
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
     }
@@ -118,36 +119,39 @@ public final class RetentionTracker {
 
     /** Follows the chain again from its start, as after a loss of the disk, but keeps every piece that is here. */
     public void findAbsentPieces() {
-        followAgain(new Writes());
+        var writes = new Writes();
+        readiness.recordLoss(writes);
+        followAgain(ResumePoint.first(identity.epoch()), writes);
     }
 
     /**
-     * A later final block does not extend this node's chain. If a recovery has only cut off its end, and no piece is missing, the node
-     * goes straight on. Otherwise the repairs go too, since nobody may still have their batches. Following the chain again finds those
-     * that are still needed.
+     * A handover or a later final block does not extend this node's chain. The repairs go too, since nobody may still have their
+     * batches. Following the chain again finds those that are still needed.
      */
     private void leaveGivenUpChain() {
-        Optional<BlockHeader> recovery = identity.verifier().recoveryBelow(pieceStore.followed());
         var writes = new Writes();
-        if (recovery.isEmpty()) {
+        boolean isFork = !identity.verifier().isGivenUp(pieceStore.followed());
+        if (isFork) {
             host.monitor().count("alarm.fork", 1);
-        } else if (deleter.recallsParentOf(recovery.get()) && missing.size() == 0) {
-            pieceStore.resumeFrom(recovery.get(), writes);
-            disk.write(writes, deleter::onRewind);
-            follower.jumpTo(recovery.get());
-            return;
+        }
+        if (isFork || missing.size() > 0) {
+            readiness.recordLoss(writes);
+        }
+        if (!readiness.isComplete()) {
+            // Its wait may go by a date of the branch that it leaves.
+            onAbsence();
         }
         missing.owed().clear(writes);
         missing.gaps().clear(writes);
         abandonRepairs.run();
-        onAbsence();
-        followAgain(writes);
+        boolean hasEnded = sealed.get().block().epoch() < identity.epoch().number();
+        followAgain(hasEnded ? sealed.get() : ResumePoint.first(identity.epoch()), writes);
     }
 
-    private void followAgain(Writes writes) {
-        readiness.recordLoss(writes);
+    private void followAgain(ResumePoint point, Writes writes) {
         readiness.onRewind();
-        pieceStore.rewind(writes);
+        pieceStore.rewind(point, writes);
+        sealed.goBackTo(point, writes);
         earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
         disk.write(writes, () -> {
             deleter.onRewind();
@@ -176,11 +180,13 @@ public final class RetentionTracker {
         for (PieceStore.Lacking lacking : pieceStore.follow(segment, writes)) {
             noteMissing(lacking, writes);
         }
+        sealed.onFollowed(pieceStore.resumePoint());
         hasFollowed = true;
         unwrittenSegments++;
         disk.write(writes, () -> {
             unwrittenSegments--;
             deleter.onFollowed(segment.value());
+            deleter.askForSeal(sealed.advance(deleter.sealedHeight()));
             review();
             written.accept(segment.value());
         });

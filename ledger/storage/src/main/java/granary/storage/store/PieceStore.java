@@ -213,14 +213,26 @@ public final class PieceStore {
         return lacking;
     }
 
+    public ResumePoint resumePoint() {
+        return new ResumePoint(followed, horizon);
+    }
+
     /**
-     * Goes back to the start of the chain, which alone says what this node should have. Every piece stays, even an
+     * Goes back in the chain, which alone says what this node should have. Every piece stays, even an
      * expired one, which another branch may name. Following the chain again lists each one that is here, and finds each one
      * that is not.
+     *
+     * @param point block 0, or a block of an ended epoch. A batch that was ordered before any other could be stored again as new, and
+     *     would then expire
      */
-    public void rewind(Writes writes) {
-        resumeFrom(BlockHeader.first(epoch), writes);
-        index.clear(writes);
+    public void rewind(ResumePoint point, Writes writes) {
+        followed = point.block();
+        horizon = point.horizon();
+        writes.put(StorageTable.FOLLOWED.first(), followed.encode())
+                .put(StorageTable.HORIZON.first(), horizon.encode());
+        if (followed.height() == 0) {
+            index.clear(writes);
+        }
         writes.deleteRange(StorageTable.EXPIRED.first(), StorageTable.EXPIRED.end());
         for (BatchKey key : List.copyOf(current.keySet())) {
             if (stateOf(key) == State.ORDERED) {
@@ -228,14 +240,6 @@ public final class PieceStore {
                 writes.delete(StorageTable.CURRENT.key(key));
             }
         }
-    }
-
-    /** Goes on from a recovery's opening block, having followed its parent and more. The pieces of those further blocks stay. */
-    public void resumeFrom(BlockHeader opening, Writes writes) {
-        followed = opening;
-        writes.put(StorageTable.FOLLOWED.first(), followed.encode());
-        horizon = CutHorizon.FIRST;
-        writes.delete(StorageTable.HORIZON.first());
     }
 
     private void advanceThrough(ChainSegment segment, Writes writes) {

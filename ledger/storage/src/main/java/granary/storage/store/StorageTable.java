@@ -34,7 +34,9 @@ public enum StorageTable {
     /** One record: the {@link CutHorizon} at the last block followed. It is absent until a block has been slow. */
     HORIZON(9),
     /** The {@link BatchKey} of each piece whose expiry the chain has passed without naming it, until it is deleted. */
-    EXPIRED(10);
+    EXPIRED(10),
+    /** One record: the {@link ResumePoint} of a sealed block, through which no piece is lacking. */
+    SEALED(20);
 
     private final int prefix;
 
