@@ -16,7 +16,8 @@ Now members decide an opening block by rounds of Paxos, in which executors are t
 | A round's number | The network's age in seconds | Asking executors for theirs. A liar could name the last number |
 | Orderers' nonces | Unsigned, and synced under the vote mark | In memory only, which is as safe. But signing takes hours, and eleven restarts would waste the recovery. A false nonce clears nothing, so signatures would only guard progress |
 | What the charter may change | Only ordering's seats | Anything. Nobody signs *ready*, so a holder could take a seat without its pieces |
-| A holder above the base | It goes on from the opening block if it recalls the base and lacks nothing | Always from block 0. Orderers that outlive a stop would make every holder do that |
+| A holder above the base | It follows again from a sealed block through which it lacked no piece, and which it notes on disk every 256 blocks. Its repair queues can then simply be cleared | From block 0, which takes hours on an old ledger. Straight on from the opening block, which was built first, and did not serve a holder that had restarted, lacked a piece, or was on another branch |
+| When a plan is made | After 10 s | As soon as nine reports agree, which was built first. It could drop final blocks that the other executors or an orderer still had |
 
 Safety does not rest on members signing once a round: reports that name two blocks for their highest round make no plan. Progress does, so `sign` keeps a note.
 
@@ -32,3 +33,5 @@ An even split cannot be ended safely by any rule. With six and seven executors o
 - An executor that reported, lost its disk, and became intact again before the others stopped has forgotten its report. It is one of the f faults for that round.
 - Five executors whose keys are lost cannot be replaced.
 - Followers still change branch inside an epoch by time. No recovery needs that now, but it lets a holder rejoin after a fork that the ledger outlives.
+  That holder goes back to block 0. From a later block of the same epoch, it could take an ordered batch for a new one, and delete it when it expired.
+- An orderer still checks that a served finalization is of its own chain, since a peer may bridge old blocks to one above the base.

@@ -1292,9 +1292,11 @@ It was replaced by [a change of epoch](epoch-recovery.md). No second reader has 
 
 | Deleted or changed | Now |
 |---|---|
-| Ordering's `RestoreFromBackupsTest` | The testbed's, with real executors and all checkers. Its two sweeps of lost disks are one with two losses, on the same 30 seeds. It held every *final* block when more than f disks were whole. The promise is now every *attested* one |
+| Ordering's `RestoreFromBackupsTest` | The testbed's, with real executors and all checkers. Its two sweeps of lost disks are one with two losses, on the same 30 seeds. Ordering is held to one chain in each epoch (`allowRecoveries`), and every block that is final on any orderer's or executor's disk must be kept. **One promise is gone:** with more than f intact orderers, the old recovery also kept a block whose votes to finalize had been sent, though no node had stored it as final. No client can have a receipt of such a block |
 | Its cases on stale, missing and abandoned reports | `RecoveryTest`: rival rounds, a second wipe, a copy of a disk with a listed nonce, flawed plans |
-| `NamedBlockStandsTest`, and the planted bug `recovery-keeps-old-certificates` | No certificate or vote counts in the next epoch. `everyOrderersCopyOfANotarizedBlockMayBeLost`, and `RecoveryTest`'s orderers that finalized above the base. Its four hand-made disks have no exact counterpart |
+| `NamedBlockStandsTest` | It is in the testbed, with the same four disks and assertions, and with real executors |
+| The planted bug `recovery-keeps-old-certificates` | Its line is gone, since no certificate counts in the next epoch |
+| `LastFinal` in `BlockLogTest`, `RestoredOrderersTest` and `OrderingFailuresIT` | The message is gone. The first two read the same record from the disk, and the third asks for the tip |
 | `EnteringTest`'s two joint recoveries | `RecoveryTest.itWorksInALaterEpochWithAVacantSeat…` |
 | `InterruptedRecoveryTest`, `RestoredFolderReportTest`, three cases of `VoteMarkFileTest`, one of `NodeConfigTest` | The notes, guards and stand-in marks are gone. `everyNodeMayLosePowerAtEachStep` and `aBackupWithBlocksThatWereGivenUp…` test what they were for |
 | `AllOrderersWipedTest`, `RestoredOrderersTest`, `OrderingFailuresIT`, `CeremonyIT` | The same faults, with the new steps. The fork of `OrderingFailuresIT` is now recovered from too. After an abandoned recovery, orderers may be below the last block, since they no longer jump to it |

@@ -40,7 +40,6 @@ record ClientRouter(
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);
-            case OperatorMessage.LastFinalRequest request -> logServer.onLastFinalRequest(client, request);
             case OperatorMessage.StopRequest request -> recovery.onStop(client, request);
             case OperatorMessage.AdoptRequest request -> recovery.onAdopt(client, request);
             case OperatorMessage.EvidenceRequest request -> operators.evidence(client, request);

@@ -256,8 +256,6 @@ public final class Samples {
                         recoveryPlan().adoption().block(),
                         recoveryPlan().earlier()),
                 new OperatorMessage.AdoptRequest(9, recoveryPlan()),
-                new OperatorMessage.LastFinalRequest(6),
-                new OperatorMessage.LastFinal(6, 7, Hash.ZERO, true),
                 new OperatorMessage.Roots(4, List.of(attestation)),
                 new OperatorMessage.RecordsRequest(6, 1),
                 new OperatorMessage.Records(6, SEAL, List.of(RECEIPT.block())),

@@ -19,8 +19,6 @@ import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.AdoptRequest;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
-import granary.protocol.message.OperatorMessage.LastFinal;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.OperatorMessage.NonceGiven;
 import granary.protocol.message.OperatorMessage.Records;
 import granary.protocol.message.OperatorMessage.RecordsRequest;
@@ -128,11 +126,6 @@ public final class OperatorClient implements AutoCloseable {
         return ask(orderer, TipRequest::new, Tip.class, timeout);
     }
 
-    /** Asks an executor where its block log ends. */
-    public CompletableFuture<LastFinal> lastFinal(NodeId node, Duration timeout) {
-        return ask(node, LastFinalRequest::new, LastFinal.class, timeout);
-    }
-
     /** Asks for one block. Its answer carries no request number, so keep at most one such query open at each node. */
     public CompletableFuture<ChainSegment> block(NodeId node, long height, Duration timeout) {
         return ask(node, _ -> new AncestorsRequest(height, height), Ancestors.class, timeout)
@@ -208,7 +201,6 @@ public final class OperatorClient implements AutoCloseable {
                 case Records records -> answer(sender, records.request(), message);
                 case Tip tip -> answer(sender, tip.nonce(), message);
                 case Ancestors _ -> answer(sender, blockRequestAt(sender), message);
-                case LastFinal seen -> answer(sender, seen.request(), message);
                 case Reported reported -> answer(sender, reported.request(), message);
                 case NonceGiven given -> answer(sender, given.request(), message);
                 case EvidenceItem item -> answer(sender, item.request(), message);

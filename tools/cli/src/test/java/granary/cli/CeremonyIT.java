@@ -78,6 +78,7 @@ class CeremonyIT {
                 .isSubsetOf("ready", "refilling");
         halfTheOrderersLoseTheirDisks();
         threeOrderersLoseDataOrMarks();
+        aRecoveryCanExpelAnOrdererAndChangeNothingElse();
         assertThat(transfer("silo", "--from 3 --to 2 --amount 1", ExitCode.DONE))
                 .isEqualTo("settled");
         assertThat(granary("audit --timeout 150 --dir ~/mill").get("ok").asBoolean())
@@ -195,7 +196,8 @@ class CeremonyIT {
             }
             start(orderer);
         }
-        recover("first");
+        recover("first", "");
+        awaitReady();
         aPlanDoesNotClearTheSameLossAgain(lost.getLast());
     }
 
@@ -223,20 +225,31 @@ class CeremonyIT {
         for (NodeId orderer : orderers) {
             start(orderer);
         }
-        recover("second");
+        recover("second", "");
+        awaitReady();
+    }
+
+    private void aRecoveryCanExpelAnOrdererAndChangeNothingElse() {
+        granary("charter draft --dir ~/mill --expel storage:1 --out ~/holder.json");
+        granary("recovery draft --dir ~/mill --amendment ~/holder.json --out ~/none.json", ExitCode.REFUSED);
+        assertThat(root.resolve("none.json")).doesNotExist();
+
+        granary("charter draft --dir ~/mill --expel ordering:1 --out ~/orderer.json");
+        recover("third", " --amendment ~/orderer.json");
+
+        granary("charter draft --dir ~/silo --expel ordering:2 --out ~/one-too-many.json", ExitCode.REFUSED);
     }
 
     /** The exchange takes no part. */
-    private void recover(String name) throws InterruptedException {
+    private void recover(String name, String draftOptions) {
         String stop = "~/" + name + "-stop.json";
         String plan = "~/" + name + "-plan.json";
         String stopping = "recovery stop %s --dir ~/mill --out %s".formatted(stop, plan);
         String enacting = "recovery enact %s --dir ~/silo".formatted(plan);
-        agree(stop, granary("recovery draft --dir ~/mill --out " + stop), stopping);
+        agree(stop, granary("recovery draft --dir ~/mill --out " + stop + draftOptions), stopping);
         granary("recovery enact --dir ~/mill " + stop, ExitCode.BAD_INPUT);
         agree(plan, granary(stopping), enacting);
         granary(enacting);
-        awaitReady();
     }
 
     private void agree(String file, JsonNode drafted, String nextStep) {

@@ -9,13 +9,11 @@ import granary.testkit.Slow;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
-/** The commands of a joint recovery work once the committees are no longer those of genesis. */
+/** A recovery works once the committees are no longer those of genesis. */
 @Slow(seconds = 90)
 @Timeout(900)
 class LaterRecoveryIT {
@@ -34,25 +32,9 @@ class LaterRecoveryIT {
                     Folders.delete(network.dataDir(node));
                     Files.createDirectory(network.dataDir(node));
                 }
-                network.start(orderers, network.nodeProgram());
-                orderers.forEach(node -> granary.offline("node start %s", node).done());
-                network.stop(orderers);
-                orderers.forEach(node -> granary.offline(
-                                "node report --config %s --out ~/%d.json", network.configFile(node), node.index())
-                        .done());
-                String reports = orderers.stream()
-                        .map(node -> "~/" + node.index() + ".json")
-                        .collect(Collectors.joining(" "));
-
-                JsonNode survey = granary.offline("node survey --out ~/survey.json %s", reports)
-                        .done();
-                orderers.forEach(node -> granary.offline(
-                                "node recover --config %s --survey ~/survey.json %s", network.configFile(node), reports)
-                        .done());
-
-                assertThat(survey.get("keep_stopped")).isEmpty();
-                network.start(orderers, network.nodeProgram());
             }
+            assertThat(granary.offline("amend --recover").done().get("epoch").asLong())
+                    .isEqualTo(2);
             granary.run("transfer --from 190 --to 191 --amount 7").done();
         }
     }

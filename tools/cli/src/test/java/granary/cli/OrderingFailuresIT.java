@@ -10,6 +10,7 @@ import granary.localnet.NetworkPlan;
 import granary.localnet.NodeProgram;
 import granary.member.node.NodeConfig;
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
@@ -19,7 +20,6 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
-import granary.protocol.message.OperatorMessage.LastFinal;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Operation;
@@ -196,7 +196,7 @@ class OrderingFailuresIT {
 
     private List<Block> loggedChain() {
         await(() -> executors.stream()
-                        .map(executor -> logEndOf(executor).block())
+                        .map(executor -> logEndOf(executor).digest())
                         .distinct()
                         .count()
                 == 1);
@@ -209,8 +209,8 @@ class OrderingFailuresIT {
                 .toList();
     }
 
-    private LastFinal logEndOf(NodeId executor) {
-        return network.operator().lastFinal(executor, TIMEOUT).join();
+    private BlockHeader logEndOf(NodeId executor) {
+        return network.operator().tip(executor, TIMEOUT).join().header();
     }
 
     /** The first two members have different dispersers. */

@@ -11,7 +11,6 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
-import granary.protocol.keys.KeyLog;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
@@ -231,16 +230,6 @@ public final class Archive {
     private void resumeKeyLogs(List<KeyLogHead> heads) {
         keyLogHeads.clear();
         heads.forEach(head -> keyLogHeads.put(head.key().number(), head));
-        var writes = new Writes();
-        for (int member = 0; member < epoch.members().size(); member++) {
-            for (KeyLog kind : KeyLog.ALL) {
-                var log = new RecordKey.OfKeyLog(member, kind);
-                keyLogs().deleteBeyond(writes, log, sizeOf(log));
-            }
-        }
-        if (!writes.changes().isEmpty()) {
-            disk.write(writes, () -> {});
-        }
     }
 
     private static Writes deleteGenerations(long from, long until) {

@@ -63,17 +63,6 @@ public final class StoredKeyLogs {
         }
     }
 
-    /** Deletes what lies beyond a log's end.  */
-    void deleteBeyond(Writes writes, RecordKey.OfKeyLog log, long size) {
-        for (ArchiveTable table : List.of(ArchiveTable.KEY_USES, ArchiveTable.KEY_SUBTREE)) {
-            byte[] from = table.key(log.number(), size + 1);
-            byte[] until = table.key(log.number() + 1);
-            if (!disk.scan(from, until, 1).isEmpty()) {
-                writes.deleteRange(from, until);
-            }
-        }
-    }
-
     /** Whether the page that has the entry just before that index is stored up to there. */
     public boolean holdsPageUpTo(RecordKey.OfKeyLog log, long end) {
         return !disk.scan(runsEndingAt(log, end), runsEndingAt(log, end + 1), 1).isEmpty();

@@ -10,8 +10,6 @@ import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.HeadersRequest;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
-import granary.protocol.message.OperatorMessage.LastFinal;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +29,6 @@ public final class LogServer {
         this.host = host;
         this.log = log;
         blocks = new ChainServer(host, disk, log);
-    }
-
-    /** Names the last block that this node may have echoed. The answer is complete if it can have forgotten no later one. */
-    public void onLastFinalRequest(Peer asker, LastFinalRequest request) {
-        log.synced()
-                .ifPresent(state -> host.network()
-                        .send(
-                                asker,
-                                new LastFinal(
-                                        request.request(),
-                                        state.tip().height(),
-                                        state.tip().digest(),
-                                        state.standing() == LogState.Standing.INTACT)));
     }
 
     public void disconnected(Peer peer) {

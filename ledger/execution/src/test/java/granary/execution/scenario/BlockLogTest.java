@@ -2,6 +2,7 @@ package granary.execution.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.execution.chain.LogState;
 import granary.execution.chain.LogTable;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.follow.ChainFollower;
@@ -11,8 +12,6 @@ import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Ancestors;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.OperatorMessage.LastFinal;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import granary.protocol.transaction.Transaction;
@@ -71,14 +70,14 @@ class BlockLogTest {
         world.runFor(20_000);
         assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
         assertThat(node.status().detail()).contains("its block log lacks");
-        assertThat(lastFinalOf(node).complete()).isFalse();
+        assertThat(hasIntactLog(node)).isFalse();
         node.restart();
         world.runFor(1000);
-        assertThat(lastFinalOf(node).complete()).isFalse();
+        assertThat(hasIntactLog(node)).isFalse();
 
         noHistory.lift();
         layer.awaitReady();
-        assertThat(lastFinalOf(node).complete()).isTrue();
+        assertThat(hasIntactLog(node)).isTrue();
     }
 
     @Test
@@ -97,7 +96,7 @@ class BlockLogTest {
         world.runFor(10_000);
 
         assertThat(node.isReady()).isFalse();
-        assertThat(lastFinalOf(node).complete()).isFalse();
+        assertThat(hasIntactLog(node)).isFalse();
         withheld.lift();
         layer.awaitReady();
     }
@@ -145,11 +144,12 @@ class BlockLogTest {
         left.forEach(SimNode::start);
         world.runFor(3000);
 
-        LastFinal tip = lastFinalOf(node);
+        BlockHeader tip = logOf(node).tip();
         assertThat(tip.height()).isGreaterThanOrEqualTo(saved);
-        assertThat(tip.complete()).isTrue();
-        assertThat(left.stream().map(this::lastFinalOf).toList()).containsOnly(tip);
-        assertThat(chainServedByExecutors().digest()).isEqualTo(tip.block());
+        assertThat(left).allMatch(BlockLogTest::hasIntactLog);
+        assertThat(left.stream().map(executor -> logOf(executor).tip()).toList())
+                .containsOnly(tip);
+        assertThat(chainServedByExecutors().digest()).isEqualTo(tip.digest());
     }
 
     @Test
@@ -207,9 +207,7 @@ class BlockLogTest {
         assertThat(node.status().detail()).contains("its block log lacks");
         noHistory.lift();
         world.runFor(20_000);
-        assertThat(executors)
-                .allMatch(executor -> executor.status().detail().isEmpty()
-                        && lastFinalOf(executor).complete());
+        assertThat(executors).allMatch(executor -> executor.status().detail().isEmpty() && hasIntactLog(executor));
     }
 
     @Test
@@ -253,11 +251,12 @@ class BlockLogTest {
         return client.puppet.received(ChainMessage.Tip.class);
     }
 
-    private LastFinal lastFinalOf(SimNode executor) {
-        client.puppet.forgetReceived();
-        client.puppet.send(executor.id(), new LastFinalRequest(1));
-        world.runFor(50);
-        return client.puppet.received(LastFinal.class).getFirst();
+    private static LogState logOf(SimNode executor) {
+        return LogState.storedOn(executor.disk().inspect()).orElseThrow();
+    }
+
+    private static boolean hasIntactLog(SimNode executor) {
+        return logOf(executor).standing() == LogState.Standing.INTACT;
     }
 
     /** Follows the executors from block 0, as a member, and returns the last block. */

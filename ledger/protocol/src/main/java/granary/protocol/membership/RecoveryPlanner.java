@@ -99,10 +99,6 @@ public final class RecoveryPlanner {
                 .or(() -> planFrom(_ -> mayForce && searchHasEnded));
     }
 
-    public boolean hasEveryNonce() {
-        return nonces.size() >= orderers().size();
-    }
-
     /** Says what a plan that is not forced still lacks. */
     public String lack() {
         if (answers.size() < reportsNeeded) {

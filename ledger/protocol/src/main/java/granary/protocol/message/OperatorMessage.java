@@ -60,16 +60,6 @@ public sealed interface OperatorMessage extends Message {
     /** The records above that height and up to the seal's, in rising order: as many of the newest as are in memory. */
     record Records(long request, Seal seal, List<ProvenBlock> blocks) implements OperatorMessage {}
 
-    /** Asks an executor where its block log ends. */
-    record LastFinalRequest(long request) implements OperatorMessage {}
-
-    /**
-     * The last block that the executor has synced and may have echoed.
-     *
-     * @param complete whether its log is intact, and so cannot lack a block that it once echoed
-     */
-    record LastFinal(long request, long height, Hash block, boolean complete) implements OperatorMessage {}
-
     /**
      * Gives a node the members' stop. An orderer answers with its nonce. An executor reports on the block of its log that is nearest to
      * this height, among those that it can report.

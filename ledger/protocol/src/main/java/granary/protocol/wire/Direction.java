@@ -92,11 +92,11 @@ public record Direction(End from, End to) {
 
     private boolean carriesOperator(Envelope envelope) {
         return switch (envelope.getOperator().getKindCase()) {
-            case STATUS, EVIDENCE_ITEM, LAST_FINAL -> to == End.MEMBER;
+            case STATUS, EVIDENCE_ITEM -> to == End.MEMBER;
             case STOP_REQUEST -> from == End.MEMBER;
             case ADOPT_REQUEST -> is(End.MEMBER, End.EXECUTOR);
             case ROOTS, RECORDS, REPORTED -> is(End.EXECUTOR, End.MEMBER);
-            case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST, LAST_FINAL_REQUEST -> true;
+            case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST -> true;
             case STATE_REQUEST, OWN_STATE, NONCE_GIVEN, KIND_NOT_SET -> true;
         };
     }

@@ -16,8 +16,6 @@ import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.AdoptRequest;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
-import granary.protocol.message.OperatorMessage.LastFinal;
-import granary.protocol.message.OperatorMessage.LastFinalRequest;
 import granary.protocol.message.OperatorMessage.NonceGiven;
 import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.message.OperatorMessage.Records;
@@ -68,13 +66,6 @@ final class OperatorWire {
                         .setRecords(Operator.Records.newBuilder()
                                 .setSeal(pack(seal))
                                 .addAllBlocks(packAll(blocks)));
-            case LastFinalRequest(var request) -> out.setRequest(request).setLastFinalRequest(true);
-            case LastFinal(var request, var height, var block, var complete) ->
-                out.setRequest(request)
-                        .setLastFinal(Operator.LastFinal.newBuilder()
-                                .setHeight(height)
-                                .setBlock(pack(block))
-                                .setComplete(complete));
             case StopRequest(var request, var stop, var height) ->
                 out.setRequest(request)
                         .setStopRequest(Operator.StopRequest.newBuilder()
@@ -110,13 +101,6 @@ final class OperatorWire {
                         request,
                         unpack(in.getRecords().getSeal(), Seal::read),
                         unpackAll(in.getRecords().getBlocksList(), ProvenBlock::read));
-            case LAST_FINAL_REQUEST -> new LastFinalRequest(request);
-            case LAST_FINAL ->
-                new LastFinal(
-                        request,
-                        in.getLastFinal().getHeight(),
-                        unpack(in.getLastFinal().getBlock(), Hash::read),
-                        in.getLastFinal().getComplete());
             case STOP_REQUEST ->
                 new StopRequest(
                         request,

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 public final class SimRecovery {
     private static final long ANSWER_MILLIS = 500;
 
-    /** How often the members ask before they take a plan that lacks a nonce, or is forced. */
+    /** How often the members ask before they take a plan. */
     private static final int PATIENCE_POLLS = 8;
 
     private static final int MAX_POLLS = 60;
@@ -76,9 +76,8 @@ public final class SimRecovery {
         for (int polls = 1; polls <= MAX_POLLS; polls++) {
             ask();
             world.runFor(ANSWER_MILLIS);
-            boolean hasWaited = polls >= PATIENCE_POLLS;
-            Optional<RecoveryPlan> plan = planner.plan(mayForce && hasWaited);
-            if (plan.isPresent() && (hasWaited || planner.hasEveryNonce())) {
+            Optional<RecoveryPlan> plan = polls >= PATIENCE_POLLS ? planner.plan(mayForce) : Optional.empty();
+            if (plan.isPresent()) {
                 return plan.map(this::signed);
             }
         }

@@ -103,8 +103,6 @@ final class Recording implements Observer {
                 new OperatorMessage.RootsRequest(2, 1),
                 new OperatorMessage.Roots(2, List.of()),
                 new OperatorMessage.RecordsRequest(4, 1),
-                new OperatorMessage.LastFinalRequest(5),
-                new OperatorMessage.LastFinal(5, block.height(), block.digest(), true),
                 new OperatorMessage.EvidenceRequest(3, 0),
                 new OperatorMessage.EvidenceItem(3, evidence)));
         addRecoveryAbove(block.header());

@@ -21,7 +21,7 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
     private static final Duration ANSWER_TIME = Duration.ofSeconds(2);
     private static final Duration BETWEEN_POLLS = Duration.ofMillis(250);
 
-    /** How long late nodes are waited for, before a plan is made that lacks a nonce or is forced. */
+    /** No plan is made for this long, so that late nodes answer, and the stopped logs take every final block that any node has. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** Stops the executors, and makes a plan from the nodes' answers. Returns nothing if the epoch has ended without it. */
@@ -36,8 +36,8 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
             poll(draft, planner);
             boolean hasWaited =
                     Instant.now().isAfter(patienceEnds) || Instant.now().isAfter(deadline);
-            Optional<RecoveryPlan> plan = planner.plan(mayForce && hasWaited);
-            if (plan.isPresent() && (hasWaited || planner.hasEveryNonce())) {
+            Optional<RecoveryPlan> plan = hasWaited ? planner.plan(mayForce) : Optional.empty();
+            if (plan.isPresent()) {
                 return plan;
             }
             String lack = planner.lack()

@@ -36,6 +36,10 @@ final class KeptReservations {
     void onFinal(Block block) {
         refill(block.header().timeMillis() - timeMillis);
         timeMillis = block.header().timeMillis();
+        if (block.isOfRecovery()) {
+            Arrays.setAll(levels, this::depthOf);
+            spare = 1000 * BLOCK_UNITS;
+        }
         long units = 0;
         for (BatchHeader batch : block.batches()) {
             long weight = Math.max(16, Math.max(batch.work(), (batch.length() + 511) / 512));

@@ -20,16 +20,18 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * There is one final block at each height, and no view is decided two ways. The other checkers read the chain here.
  *
- * <p>Once a scenario {@linkplain #allowForks lets ordering fork}, a finalization decides nothing. The chain is then whatever
- * honest executors attest or hand over, and that must still be one branch.
+ * <p>Once a scenario {@linkplain #allowRecoveries allows recoveries}, the chain is whatever honest executors attest or hand over,
+ * and that must still be one branch. So must each epoch's final blocks, unless the scenario also {@linkplain #allowForks lets ordering fork}.
  */
 public final class OneChain implements Observer {
     private final Map<Hash, Block> proposed = new HashMap<>();
@@ -38,7 +40,13 @@ public final class OneChain implements Observer {
     private final List<Block> blocks = new ArrayList<>();
     private final List<Consumer<Block>> listeners = new ArrayList<>();
     private long finalizedView;
+    private boolean mayRecover;
     private boolean mayFork;
+
+    /** Every final block, including those that a recovery has given up or may yet. */
+    private final Set<Hash> everFinal = new HashSet<>();
+
+    private final Map<Long, BlockHeader> lastFinalByEpoch = new HashMap<>();
 
     OneChain(Genesis genesis) {
         headers.add(BlockHeader.first(genesis));
@@ -79,7 +87,7 @@ public final class OneChain implements Observer {
         } else if (message instanceof OperatorMessage.AdoptRequest request) {
             addProposed(request.plan().adoption().block());
         }
-        if (mayFork
+        if (mayRecover
                 && from.isHonest()
                 && from.epoch() instanceof CharteredEpoch entered
                 && !has(entered.handover().header())) {
@@ -93,7 +101,13 @@ public final class OneChain implements Observer {
 
     /** The blocks that are final by now stay the chain, so a fork must not put them at stake unless they are attested. */
     public void allowForks() {
+        allowRecoveries();
         mayFork = true;
+    }
+
+    /** A handover may give up final blocks that nobody has attested. Ordering is held to all its rules. */
+    public void allowRecoveries() {
+        mayRecover = true;
     }
 
     boolean mayFork() {
@@ -111,7 +125,7 @@ public final class OneChain implements Observer {
     }
 
     void onAttested(SimProcess honest, Attestation attestation) {
-        if (mayFork && attestation.height() > 0) {
+        if (mayRecover && attestation.height() > 0) {
             Block block = proposedBlock(attestation.block());
             Violation.unless(
                     has(block.header()) || !conflict(block.header(), tip()),
@@ -143,8 +157,21 @@ public final class OneChain implements Observer {
             Violation.unless(!vote.conflictsWith(other), () -> "a quorum voted both " + vote + " and " + other);
         }
         certified.add(vote);
-        if (vote.choice() == Vote.Choice.FINALIZE) {
+        if (vote.choice() == Vote.Choice.FINALIZE && mayRecover) {
+            noteFinalIn(vote.epoch(), proposedBlock(vote.block()).header());
+        } else if (vote.choice() == Vote.Choice.FINALIZE) {
             finalizeUpTo(proposedBlock(vote.block()));
+        }
+    }
+
+    private void noteFinalIn(long epoch, BlockHeader block) {
+        lastFinalByEpoch.merge(epoch, block, (last, _) -> {
+            Violation.unless(!conflict(last, block), () -> "both " + last + " and " + block + " are final");
+            return block.height() > last.height() ? block : last;
+        });
+        BlockHeader lowest = block;
+        while (everFinal.add(lowest.digest()) && lowest.height() > 1) {
+            lowest = proposedBlock(lowest.parent()).header();
         }
     }
 
@@ -162,7 +189,9 @@ public final class OneChain implements Observer {
     }
 
     private void checkServed(SimProcess from, BlockHeader header) {
-        Violation.unless(mayFork || has(header), () -> from + " served a block that is not final: " + header);
+        Violation.unless(
+                mayFork || has(header) || everFinal.contains(header.digest()),
+                () -> from + " served a block that is not final: " + header);
     }
 
     private void finalizeUpTo(Block last) {

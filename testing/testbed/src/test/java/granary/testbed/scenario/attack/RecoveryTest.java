@@ -46,7 +46,7 @@ class RecoveryTest {
     private final long savedHeight;
 
     RecoveryTest() {
-        ledger.checkers().chain().allowForks();
+        ledger.checkers().chain().allowRecoveries();
         world.allowWaitsOf(30_000);
         savedHeight = ledger.save(ledger.transfer(0, 1, 5)).height();
     }

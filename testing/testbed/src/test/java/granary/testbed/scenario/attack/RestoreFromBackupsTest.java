@@ -2,6 +2,7 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.execution.chain.LogState;
 import granary.ordering.OrderingNode;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.certificate.AvailabilityCertificate;
@@ -31,13 +32,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Too many orderers lose their disks or marks at once. After the members' recovery, every one of them holds the whole attested chain. */
+/** Too many orderers lose their disks or marks at once. After the members' recovery, every one of them holds each block that was final on any node. */
 @Slow
 class RestoreFromBackupsTest {
     static LongStream seeds() {
@@ -179,7 +181,7 @@ class RestoreFromBackupsTest {
 
     private static Simulation ledgerOf(long seed, int orderers) {
         Simulation ledger = Simulation.of(seed, new NetworkSize(orderers, 4, 4));
-        ledger.checkers().chain().allowForks();
+        ledger.checkers().chain().allowRecoveries();
         ledger.world().allowWaitsOf(30_000);
         return ledger;
     }
@@ -208,9 +210,22 @@ class RestoreFromBackupsTest {
 
     private static Block recover(Simulation ledger) {
         ledger.start();
+        List<BlockHeader> stored = finalOnAnyDisk(ledger);
         Block opening = new SimRecovery(ledger.world(), 1).carryOut(false);
         assertGoesOnWithItsWholeChain(ledger);
+        assertThat(stored)
+                .allMatch(block -> block.equals(ledger.checkers().chain().header(block.height())));
         return opening;
+    }
+
+    private static List<BlockHeader> finalOnAnyDisk(Simulation ledger) {
+        Stream<BlockHeader> ofOrderers = ledger.ordering().stream()
+                .flatMap(node -> OrderingTable.FINAL_BLOCKS.all(node.disk().inspect(), Block::read).stream())
+                .map(Block::header);
+        Stream<BlockHeader> logEnds = ledger.execution().stream()
+                .flatMap(node -> LogState.storedOn(node.disk().inspect()).stream())
+                .map(LogState::tip);
+        return Stream.concat(ofOrderers, logEnds).distinct().toList();
     }
 
     private static void awaitProgress(Simulation ledger) {

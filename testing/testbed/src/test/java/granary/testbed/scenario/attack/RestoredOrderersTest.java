@@ -3,14 +3,14 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
+import granary.execution.chain.LogState;
+import granary.execution.chain.LogState.Standing;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
-import granary.protocol.message.OperatorMessage;
 import granary.protocol.transaction.Transaction;
-import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
@@ -74,7 +74,9 @@ class RestoredOrderersTest {
                 .as("ready below a saved transfer")
                 .isFalse();
         lost.forEach(SimNode::crash);
-        assertThat(logEnds()).noneMatch(seen -> seen.complete() && seen.height() < height);
+        assertThat(logEnds())
+                .noneMatch(
+                        seen -> seen.standing() == Standing.INTACT && seen.tip().height() < height);
         ledger.start();
         ledger.awaitReady();
     }
@@ -192,7 +194,9 @@ class RestoredOrderersTest {
         executor.cutPower();
         executor.start();
 
-        assertThat(logEnds()).hasSize(4).allMatch(end -> end.height() >= height && end.complete());
+        assertThat(logEnds())
+                .hasSize(4)
+                .allMatch(end -> end.tip().height() >= height && end.standing() == Standing.INTACT);
     }
 
     private static ChainMessage.@Nullable Blocks bridgedAbove(long height, ChainSegment segment) {
@@ -252,11 +256,10 @@ class RestoredOrderersTest {
         return new SimRecovery(world, ++round);
     }
 
-    private List<OperatorMessage.LastFinal> logEnds() {
-        ScriptedMachine member = world.scriptedClient(4);
-        world.runFor(5000);
-        member.sendToAll(world.genesis().execution().nodes(), new OperatorMessage.LastFinalRequest(1));
-        world.runFor(500);
-        return member.received(OperatorMessage.LastFinal.class);
+    private List<LogState> logEnds() {
+        world.runFor(5500);
+        return ledger.execution().stream()
+                .flatMap(executor -> LogState.storedOn(executor.disk().inspect()).stream())
+                .toList();
     }
 }
