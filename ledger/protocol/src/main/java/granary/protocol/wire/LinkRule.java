@@ -77,6 +77,8 @@ public record LinkRule(Peer from, Peer to) {
     private static boolean writes(Message message) {
         return message instanceof ClientMessage.Submit
                 || message instanceof MembershipMessage.Amend
+                || message instanceof OperatorMessage.StopRequest
+                || message instanceof OperatorMessage.AdoptRequest
                 || (message instanceof StorageMessage && !asksForStoredData(message));
     }
 

@@ -9,11 +9,16 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Reservations;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.Reported;
 import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.RecoveryPlan;
+import granary.protocol.wire.LinkRule;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNetwork;
@@ -58,6 +63,18 @@ class StoppedExecutorsTest {
         assertThat(tips())
                 .hasSize(4)
                 .allMatch(tip -> tip.header().epoch() == opening.header().epoch());
+    }
+
+    @Test
+    void anObserverCanDeliverNeitherAStopNorAPlan() {
+        var recovery = new SimRecovery(world, 1);
+        List<Message> steps = List.of(
+                new OperatorMessage.StopRequest(1, recovery.stop(), 0),
+                new OperatorMessage.AdoptRequest(2, recovery.gather(false).orElseThrow()));
+
+        assertThat(steps)
+                .allMatch(new LinkRule(new ClientId(0, 1), NodeId.execution(0))::permits)
+                .noneMatch(new LinkRule(new ClientId(ClientId.FIRST_OBSERVER, 1), NodeId.execution(0))::permits);
     }
 
     /** Only one honest executor that has the transfer's block can report at first. */
