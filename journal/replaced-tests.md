@@ -1301,3 +1301,4 @@ It was replaced by [a change of epoch](epoch-recovery.md). No second reader has 
 | `InterruptedRecoveryTest`, `RestoredFolderReportTest`, three cases of `VoteMarkFileTest`, one of `NodeConfigTest` | The notes, guards and stand-in marks are gone. `everyNodeMayLosePowerAtEachStep` and `aBackupWithBlocksThatWereGivenUp…` test what they were for |
 | `AllOrderersWipedTest`, `RestoredOrderersTest`, `OrderingFailuresIT`, `CeremonyIT` | The same faults, with the new steps. The fork of `OrderingFailuresIT` is now recovered from too. After an abandoned recovery, orderers may be below the last block, since they no longer jump to it |
 | `GivenUpBranchTest`'s second case | A late executor can no longer cause a rival branch, so orderers now grow one above a second stop's base |
+- A chunk's parts shrank from 1 MiB to 64 KiB. The liars of `KeptRegisterTest.teacherThatLeavesOutARecordIsBlamedAndPassedBy` and `KeyLogRecoveryTest.aWipedExecutorRunsWithTheWindowsPagesAndThenFillsInTheRestDespiteALiar` forged only answers of one part, and so told no lie. They now join the parts and tell the same lie, under the same assertions. `CatchUpTest.answerThatIsTooLongForOnePartIsSentWholeInSeveral` computes its number of parts, which was 2.

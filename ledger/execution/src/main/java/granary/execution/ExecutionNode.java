@@ -204,6 +204,7 @@ public final class ExecutionNode implements NodeMachine {
     @Override
     public void connected(Peer peer) {
         chain.connected(peer);
+        stateSyncClient.connected(peer);
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
             withReplica(current -> reports.onConnected(node, current.height()));
         }

@@ -47,7 +47,7 @@ record NodeRouter(
                 chain.onAttested(peer, attestation.statement());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
-            case ExecutionMessage.Chunk chunk -> stateSyncClient.receive(peer, chunk);
+            case ExecutionMessage.ChunkAnswer chunk -> stateSyncClient.receive(peer, chunk);
             default -> answer(peer, message);
         }
     }
@@ -56,6 +56,8 @@ record NodeRouter(
     private void answer(Peer peer, Message message) {
         switch (message) {
             case ExecutionMessage.AttestationRequest(long height) -> attestor.resend(peer, height);
+            case ExecutionMessage.ChunkCancel(long request) ->
+                withReplica(current -> current.stateSyncServer().cancel(peer, request));
             case ExecutionMessage.ChunkRequest request ->
                 withReplica(current -> current.stateSyncServer().receive(peer, request));
 

@@ -94,7 +94,12 @@ final class Replica {
         clients =
                 new ClientRequestHandler(identity, serving.host(), node.archive, restored, node.tuning.recentBlocks());
         indexServer = new IndexServer(identity.epoch(), serving.host(), node.index, ledger);
-        stateSyncServer = new StateSyncServer(host, node.archive, node.index, ledger);
+        stateSyncServer = new StateSyncServer(
+                host,
+                node.archive,
+                node.index,
+                ledger,
+                () -> node.chain.follower().head().height());
         tipTracker = new TipTracker(node.chain.follower(), node.tuning.tipLagBlocks());
         node.reader.seek(height() + 1);
     }

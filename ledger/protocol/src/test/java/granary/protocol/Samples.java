@@ -177,6 +177,7 @@ public final class Samples {
                 new ExecutionMessage.Voided(HEADER),
                 new ExecutionMessage.Voided(OWN_HEADER),
                 new StorageMessage.Pieces(batch, BATCH.pieces().subList(0, 2)),
+                new StorageMessage.Pieces(batch, List.of(), 250),
                 new OrderingMessage.Proposal(BLOCK_1, vote),
                 new OrderingMessage.OpeningProposal(
                         BLOCK_1, vote, ReadySignatures.of(Map.of(NodeId.storage(2), vote.signature()))),
@@ -213,6 +214,8 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(12, new ChunkQuery.Uses(KeySamples.LOG, 5)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),
+                new ExecutionMessage.ChunkBusy(3, 250),
+                new ExecutionMessage.ChunkCancel(3),
                 new ClientMessage.Submit(7, List.of(ALONE.bytes(), Bytes.EMPTY)),
                 new ClientMessage.Ordered(12, List.of(7L, 9L)),
                 new ClientMessage.Watch(List.of(ALONE.key())),

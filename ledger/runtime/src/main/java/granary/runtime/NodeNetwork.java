@@ -29,6 +29,11 @@ record NodeNetwork(Links links, Consumer<Message> toSelf) implements Network {
     }
 
     @Override
+    public boolean isDrained(Peer peer) {
+        return self().equals(peer) || links.isDrained(peer);
+    }
+
+    @Override
     public boolean hasRoom(Peer peer) {
         return self().equals(peer) || links.hasRoom(peer);
     }

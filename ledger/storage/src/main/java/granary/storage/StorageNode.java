@@ -83,7 +83,7 @@ public final class StorageNode implements NodeMachine {
                 this::onFollowed,
                 this::abandonRepairs);
         absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
-        server = new PieceServer(identity.epoch(), host, disk, cache);
+        server = new PieceServer(identity.epoch(), host, disk, cache, pieceStore::areSyncsWaiting);
         repairer = new PieceRepairer(
                 identity, upkeep.host(), missing, pieceStore.index(), readiness, evidenceStore, retention::review);
         scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);

@@ -11,7 +11,6 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.message.ChunkQuery;
-import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.port.Writes;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.state.BlockRecord;
@@ -31,7 +30,7 @@ final class ArchiveBackfill {
     /** The old blocks whose results are fetched and verified together. */
     private static final int BLOCKS_PER_STRETCH = 256;
     /** The results that are asked for in one request. */
-    private static final int RESULTS_PER_CHUNK = Chunk.MAX_PART_BYTES / Result.BYTES;
+    private static final int RESULTS_PER_CHUNK = (1 << 20) / Result.BYTES;
 
     /** The gap that is left after a stretch, and the records of the stretch. */
     record Progress(ArchiveGap gap, HistoryFrontier trusted, List<BlockRecord> records) {

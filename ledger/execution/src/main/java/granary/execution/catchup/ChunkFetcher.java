@@ -4,16 +4,22 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkAnswer;
+import granary.protocol.message.ExecutionMessage.ChunkBusy;
+import granary.protocol.message.ExecutionMessage.ChunkCancel;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.request.OpenRequest;
+import granary.protocol.request.Priority;
+import granary.protocol.request.Request;
+import granary.protocol.request.RequestPolicy;
+import granary.protocol.request.Requester;
 import granary.protocol.verify.Fault;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,118 +28,79 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches state sync chunks from other executors, with hedged requests. A late chunk is also requested from another
- * peer, so a peer that stalls costs a second and then only occupies its own two request slots. The caller bounds how
- * many chunks it wants at once.
- *
- * <p>On a slow link the answers share the bandwidth, and all come late together. So a peer whose answer comes after its
- * request was given up is waited for longer from then on.
+ * Fetches state sync chunks from other executors, joins their parts, and checks them in the background. The
+ * {@link Requester} chooses the peers. The caller bounds how many chunks it wants at once.
  */
 final class ChunkFetcher {
     /** The requests that may be open at one peer. */
     private static final int REQUESTS_PER_PEER = 2;
-    /** A chunk that takes longer than this is asked of another peer as well. */
+    /** A chunk that takes longer than this is asked of another peer as well, unless most peers are slow. */
     private static final long HEDGE_MILLIS = 1000;
-    /** A request is given up after this long, unless its peer has answered late before. */
+    /** A peer that has sent nothing of a chunk for this long may be asked for it again. It is also the longest wait before a hedge. */
     private static final long TIMEOUT_MILLIS = 8000;
-
-    /**
-     * A peer that has answered late is waited for twice as long as it took, up to this. This is less than the lease of
-     * a pinned height, which only the next request renews.
-     */
-    private static final long LONGEST_TIMEOUT_MILLIS = 55_000;
-
-    /** For how long a peer that refused is not asked. */
-    private static final long REST_AFTER_REFUSAL_MILLIS = 500;
+    /** How soon a chunk that every peer has refused is asked for again. */
+    private static final long RETRY_MILLIS = 500;
     /** For how long a peer that sent a false chunk is not asked. */
     private static final long REST_AFTER_LIE_MILLIS = 30_000;
+    /** What a chunk counts for in the budget of the link. */
+    private static final int USUAL_BYTES = 512 << 10;
 
-    /** A peer that chunks are requested from. */
-    private static final class Source {
-        final NodeId node;
-        int requests;
-        long restUntilMillis = Long.MIN_VALUE;
-        long timeoutMillis = TIMEOUT_MILLIS;
+    private static final RequestPolicy POLICY = new RequestPolicy(
+            Priority.CATCHING_UP,
+            HEDGE_MILLIS,
+            TIMEOUT_MILLIS,
+            RETRY_MILLIS,
+            TIMEOUT_MILLIS,
+            REQUESTS_PER_PEER,
+            REST_AFTER_LIE_MILLIS);
 
-        /** The latest request that timed out. */
-        @Nullable
-        GivenUp givenUp;
-
-        Source(NodeId node) {
-            this.node = node;
-        }
-    }
-
-    private static final class Job {
-        final ChunkQuery wanted;
-
-        /** Checks an answer in a task, and returns what to do with it on the machine's thread. */
-        final Function<byte[], Runnable> check;
-
-        /** The peers whose answers are awaited or being checked. */
-        final List<Source> asked = new ArrayList<>();
-
-        long askedMillis;
-        boolean settled;
-
-        Job(ChunkQuery wanted, Function<byte[], Runnable> check) {
-            this.wanted = wanted;
-            this.check = check;
-        }
-    }
-
-    private record GivenUp(long id, long sentMillis) {}
-
-    private record Request(
-            long id, Job job, Source source, long sentMillis, long deadlineMillis, SortedMap<Integer, Bytes> parts) {}
+    /** One sending of a request, and the parts of its answer so far. Parts of two answers need not fit together. */
+    private record Sent(long id, Job job, Peer peer, SortedMap<Integer, Bytes> parts) {}
 
     private final Host host;
-
-    private final List<Job> jobs = new ArrayList<>();
-    private final Map<Long, Request> requests = new LinkedHashMap<>();
-    private List<Source> sources;
-    private int faults;
+    private final Requester requester;
+    private final Map<Long, Sent> sent = new LinkedHashMap<>();
+    private List<NodeId> peers;
     private long nextRequest;
     private long progressMillis;
-    private int nextSource;
+    private int nextTurn;
     private int round;
 
     ChunkFetcher(NodeIdentity identity, Host host) {
         this.host = host;
-        sources = identity.others(Layer.EXECUTION).stream().map(Source::new).toList();
-        faults = identity.epoch().execution().faults();
+        peers = identity.others(Layer.EXECUTION);
+        requester = new Requester(host, POLICY, peers.size());
         // Ids start at random, so that an answer to an earlier incarnation's request is not taken for a false answer.
         nextRequest = host.random().nextLong();
     }
 
-    /** Whatever is still wanted is asked of the new epoch's executors, from the next tick on. */
+    /** Whatever is still wanted is asked of the new epoch's executors. */
     void enter(NodeIdentity next) {
-        sources = next.others(Layer.EXECUTION).stream().map(Source::new).toList();
-        faults = next.epoch().execution().faults();
-        requests.clear();
-        jobs.forEach(job -> job.asked.clear());
+        peers = next.others(Layer.EXECUTION);
+        requester.enterEpoch(peers.size());
+    }
+
+    void connected(Peer peer) {
+        requester.connected(peer);
     }
 
     /** Keeps asking until an answer passes the check, which runs as a task and throws {@link MalformedException}. */
     <T> void fetch(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
-        jobs.add(job(wanted, check, done));
-        dispatch();
+        new Job(wanted, false, check.andThen(checked -> () -> done.accept(checked))).open.start();
     }
 
-    /** Asks every peer once, and passes on each answer that passes the check. */
+    /** Asks every peer, until the next reset, and passes on one answer of each that passes the check. */
     <T> void survey(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
-        sources.forEach(source -> ask(job(wanted, check, done), source));
+        new Job(wanted, true, check.andThen(checked -> () -> done.accept(checked))).open.start();
     }
 
     /** Cancels every fetch and survey, so that none of their callbacks will run. */
     void reset() {
         round++;
-        jobs.clear();
-        requests.clear();
-        sources.forEach(source -> source.requests = 0);
+        requester.cancelAll();
+        List.copyOf(sent.values()).forEach(this::withdraw);
         progressMillis = host.clock().steadyMillis();
     }
 
@@ -161,74 +128,41 @@ final class ChunkFetcher {
         return host.clock().steadyMillis() - progressMillis;
     }
 
-    /** Returns how much longer than usual more than f peers are waited for. Liars alone cannot raise it. */
+    /** Returns how much longer than usual most peers take. Liars alone cannot raise it. */
     long slownessMillis() {
-        return sources.stream()
-                .map(source -> source.timeoutMillis - TIMEOUT_MILLIS)
-                .sorted(Comparator.reverseOrder())
-                .skip(faults)
-                .findFirst()
-                .orElse(0L);
+        return Math.max(0, 2 * requester.usualMillis() - TIMEOUT_MILLIS);
     }
 
-    void receive(NodeId sender, Chunk chunk) {
-        Request request = requests.get(chunk.request());
-        if (request == null || !request.source.node.equals(sender)) {
-            waitLongerIfLate(sender, chunk.request());
+    /** Takes a {@link Chunk} or a {@link ChunkBusy}. One that answers another fetcher is ignored. */
+    void receive(NodeId sender, ChunkAnswer answer) {
+        Sent request = sent.get(answer.request());
+        if (request == null || !request.peer.equals(sender)) {
             return;
         }
-        request.parts.put(chunk.part(), chunk.bytes());
-        if (request.parts.size() < chunk.parts()) {
+        OpenRequest open = request.job.open;
+        if (answer instanceof Chunk chunk && chunk.parts() > 0) {
+            request.parts.put(chunk.part(), chunk.bytes());
+            if (request.parts.size() < chunk.parts()) {
+                open.progressed(sender);
+                return;
+            }
+        }
+        sent.remove(request.id);
+        sentFor(request.job).stream().filter(copy -> copy.peer.equals(sender)).forEach(this::withdraw);
+        if (!open.answered(sender)) {
             return;
         }
-        requests.remove(chunk.request());
-        if (chunk.parts() == 0 || request.job.settled) {
-            end(request, chunk.parts() == 0 ? REST_AFTER_REFUSAL_MILLIS : 0);
-            dispatch();
-        } else {
-            int begun = round;
-            host.workers().runInBackground(() -> check(request), accept -> {
-                if (round == begun) {
-                    onChecked(request, accept);
-                }
-            });
+        switch (answer) {
+            case ChunkBusy busy -> open.busy(sender, busy.waitMillis());
+            case Chunk chunk when chunk.parts() == 0 -> open.refused(sender);
+            case Chunk _ ->
+                host.workers()
+                        .runInBackground(() -> check(request), takeUnlessReset(accept -> onChecked(request, accept)));
         }
-    }
-
-    void tick() {
-        long nowMillis = host.clock().steadyMillis();
-        for (Iterator<Request> all = requests.values().iterator(); all.hasNext(); ) {
-            Request request = all.next();
-            if (nowMillis > request.deadlineMillis) {
-                all.remove();
-                request.source.timeoutMillis = TIMEOUT_MILLIS;
-                request.source.givenUp = new GivenUp(request.id, request.sentMillis);
-                host.monitor().count("snapshot.stalled_requests", 1);
-                end(request, TIMEOUT_MILLIS);
-            }
-        }
-        dispatch();
-    }
-
-    private void waitLongerIfLate(NodeId sender, long request) {
-        for (Source source : sources) {
-            if (source.node.equals(sender)
-                    && source.givenUp instanceof GivenUp(long id, long sentMillis)
-                    && id == request) {
-                source.timeoutMillis = Math.min(2 * (host.clock().steadyMillis() - sentMillis), LONGEST_TIMEOUT_MILLIS);
-            }
-        }
-    }
-
-    private static <T> Job job(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
-        return new Job(wanted, answer -> {
-            T checked = check.apply(answer);
-            return () -> done.accept(checked);
-        });
     }
 
     /** Runs as a task. */
-    private static Optional<Runnable> check(Request request) {
+    private static Optional<Runnable> check(Sent request) {
         var answer = ByteBuffer.allocate(
                 request.parts.values().stream().mapToInt(Bytes::length).sum());
         request.parts.values().forEach(part -> answer.put(part.array()));
@@ -239,63 +173,76 @@ final class ChunkFetcher {
         }
     }
 
-    private void onChecked(Request request, Optional<Runnable> accept) {
-        end(request, accept.isPresent() ? 0 : REST_AFTER_LIE_MILLIS);
+    private void onChecked(Sent request, Optional<Runnable> accept) {
+        Job job = request.job;
         if (accept.isEmpty()) {
-            host.monitor().blame(request.source.node, Fault.BAD_SNAPSHOT);
-        } else if (!request.job.settled) {
-            request.job.settled = true;
-            jobs.remove(request.job);
-            progressMillis = host.clock().steadyMillis();
-            accept.get().run();
+            job.open.lied(request.peer, Fault.BAD_SNAPSHOT);
+            return;
         }
-        dispatch();
+        job.open.served(request.peer);
+        if (job.settled) {
+            return;
+        }
+        if (!job.ofAll) {
+            job.settled = true;
+            sentFor(job).forEach(this::withdraw);
+            host.monitor().count("snapshot.stalled_requests", job.open.finish());
+        }
+        progressMillis = host.clock().steadyMillis();
+        accept.get().run();
     }
 
-    private void end(Request request, long restMillis) {
-        Source source = request.source;
-        source.requests--;
-        source.restUntilMillis = Math.max(source.restUntilMillis, host.clock().steadyMillis() + restMillis);
-        request.job.asked.remove(source);
-        // The next peer is asked at once, or each refusal would cost a second while a silent peer is also being
-        // awaited.
-        request.job.askedMillis = host.clock().steadyMillis() - HEDGE_MILLIS;
+    private List<Sent> sentFor(Job job) {
+        return sent.values().stream().filter(request -> request.job.equals(job)).toList();
     }
 
-    private void dispatch() {
-        long nowMillis = host.clock().steadyMillis();
-        for (Job job : jobs) {
-            if (job.asked.isEmpty() || nowMillis - job.askedMillis >= HEDGE_MILLIS) {
-                freeSource(job, nowMillis).ifPresent(source -> ask(job, source));
+    private void withdraw(Sent request) {
+        sent.remove(request.id);
+        host.network().send(request.peer, new ChunkCancel(request.id));
+    }
+
+    private final class Job implements Request {
+        private final ChunkQuery wanted;
+        private final boolean ofAll;
+        /** Checks an answer in a task, and returns what to do with it on the machine's thread. */
+        private final Function<byte[], Runnable> check;
+
+        private final int turn = nextTurn++;
+        private final OpenRequest open = requester.open(this);
+        private boolean settled;
+
+        Job(ChunkQuery wanted, boolean ofAll, Function<byte[], Runnable> check) {
+            this.wanted = wanted;
+            this.ofAll = ofAll;
+            this.check = check;
+        }
+
+        @Override
+        public List<NodeId> candidates() {
+            return Request.inTurn(peers, turn);
+        }
+
+        @Override
+        public int width(int timeouts) {
+            return ofAll ? peers.size() : 1;
+        }
+
+        @Override
+        public long bytes() {
+            return ofAll ? 0 : USUAL_BYTES;
+        }
+
+        /** The answer to the sending before may only be late, so it still counts. Any older one is withdrawn. */
+        @Override
+        public void sendTo(List<Peer> chosen) {
+            for (Peer peer : chosen) {
+                sentFor(this).reversed().stream()
+                        .filter(earlier -> earlier.peer.equals(peer))
+                        .skip(1)
+                        .forEach(ChunkFetcher.this::withdraw);
+                sent.put(nextRequest, new Sent(nextRequest, this, peer, new TreeMap<>()));
+                host.network().send(peer, new ChunkRequest(nextRequest++, wanted));
             }
         }
-    }
-
-    private Optional<Source> freeSource(Job job, long nowMillis) {
-        for (int tried = 0; tried < sources.size(); tried++) {
-            nextSource = (nextSource + 1) % sources.size();
-            Source source = sources.get(nextSource);
-            boolean free = source.requests < REQUESTS_PER_PEER && source.restUntilMillis <= nowMillis;
-            if (free && !job.asked.contains(source) && host.network().isConnected(source.node)) {
-                return Optional.of(source);
-            }
-        }
-        return Optional.empty();
-    }
-
-    private void ask(Job job, Source source) {
-        job.asked.add(source);
-        job.askedMillis = host.clock().steadyMillis();
-        source.requests++;
-        requests.put(
-                nextRequest,
-                new Request(
-                        nextRequest,
-                        job,
-                        source,
-                        job.askedMillis,
-                        job.askedMillis + source.timeoutMillis,
-                        new TreeMap<>()));
-        host.network().send(source.node, new ChunkRequest(nextRequest++, job.wanted));
     }
 }

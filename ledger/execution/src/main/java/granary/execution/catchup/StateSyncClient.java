@@ -5,8 +5,9 @@ import granary.execution.index.EntryIndex;
 import granary.execution.ledger.history.HistoryFrontier;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChunkQuery;
-import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkAnswer;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.ArrayList;
@@ -147,7 +148,11 @@ public final class StateSyncClient {
         }
     }
 
-    public void receive(NodeId sender, Chunk chunk) {
+    public void connected(Peer peer) {
+        fetcher.connected(peer);
+    }
+
+    public void receive(NodeId sender, ChunkAnswer chunk) {
         fetcher.receive(sender, chunk);
     }
 
@@ -171,7 +176,6 @@ public final class StateSyncClient {
 
     /** This method is called only while a ledger is running. */
     public void tick() {
-        fetcher.tick();
         if (lagBlocks() <= limits.lagBlocks / 2) {
             resetAllowances();
         }

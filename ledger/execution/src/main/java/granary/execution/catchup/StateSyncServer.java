@@ -9,81 +9,87 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.ledger.register.PageCopy;
-import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Peer;
 import granary.protocol.keys.log.KeyLogPage;
-import granary.protocol.limit.FairScheduler;
+import granary.protocol.limit.SharedRate;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkBusy;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.port.Host;
+import granary.protocol.request.Priority;
+import granary.protocol.request.Responder;
+import granary.protocol.request.Responder.Asked;
+import granary.protocol.request.Responder.Reply;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of state sync, which serves snapshots, old results and entries to executors that are catching up.
- * They share a separate rate limit evenly, so they slow neither block execution nor each other.
+ * A {@link Responder} schedules the work, so they slow neither block execution nor each other.
  */
 public final class StateSyncServer {
     /** The requests that one peer may have waiting. */
     private static final int QUEUED_PER_PEER = 3;
-    /** The requests that are worked on at once. */
-    private static final int MAX_TASKS = 2;
     /** The rate at which all peers together are served. */
     private static final long BYTES_PER_SECOND = 48 << 20;
     /** The burst that {@link #BYTES_PER_SECOND} allows. */
     private static final long BURST_BYTES = 4 << 20;
+    /** State sync is served more slowly if more final blocks than this are waiting when one has run. */
+    private static final int MOST_WAITING_BLOCKS = 2;
+    /** For how long it is then served more slowly. */
+    private static final long BEHIND_MILLIS = 250;
     /** The largest answer. */
     private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
-
-    private record Queued(Peer requester, ChunkRequest request) {}
 
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
     private final Ledger ledger;
+    private final LongSupplier finalHeight;
     private final PinnedHeights pins;
-    private final Map<Peer, Integer> queued = new HashMap<>();
-    private final FairScheduler scheduler;
-
-    /** Requests whose turn came while earlier answers to their requester were still unsent. */
-    private final Deque<Queued> backedUp = new ArrayDeque<>();
-
-    private final ChunkPartSender sender;
+    private final Responder<ChunkRequest> responder;
     private @Nullable SealedHead sealed;
-    private boolean closed;
+    private long behindUntilMillis = Long.MIN_VALUE;
 
-    public StateSyncServer(Host host, Archive archive, EntryIndex index, Ledger ledger) {
+    public StateSyncServer(Host host, Archive archive, EntryIndex index, Ledger ledger, LongSupplier finalHeight) {
         this.host = host;
         this.archive = archive;
         this.index = index;
         this.ledger = ledger;
+        this.finalHeight = finalHeight;
         pins = new PinnedHeights(host, archive.pinnedUndos(), ledger.head().height());
-        sender = new ChunkPartSender(host, this::resubmitBackedUp);
-        scheduler = new FairScheduler(host.clock(), BYTES_PER_SECOND, BURST_BYTES, MAX_TASKS);
+        var rate = new SharedRate(host.clock(), BYTES_PER_SECOND, BURST_BYTES);
+        responder = new Responder<>(
+                host,
+                new Responder.Limits(Priority.CATCHING_UP, rate, QUEUED_PER_PEER, 1),
+                this::isBehind,
+                new Chunks());
     }
 
     public void receive(Peer requester, ChunkRequest request) {
-        if (queued.getOrDefault(requester, 0) < QUEUED_PER_PEER) {
-            queued.merge(requester, 1, Integer::sum);
-            submit(new Queued(requester, request));
-        }
+        responder.submit(requester, request);
+    }
+
+    public void cancel(Peer requester, long request) {
+        responder.cancel(
+                requester,
+                asked -> asked.request() == request,
+                part -> part instanceof Chunk chunk && chunk.request() == request);
     }
 
     public void ran(ExecutedBlock block) {
         pins.ran(block.undo());
+        if (finalHeight.getAsLong() - block.height() > MOST_WAITING_BLOCKS) {
+            behindUntilMillis = host.clock().steadyMillis() + BEHIND_MILLIS;
+        }
     }
 
     public void sealed(SealedHead latest) {
@@ -96,43 +102,37 @@ public final class StateSyncServer {
     }
 
     public void close() {
-        closed = true;
-        sender.close();
+        responder.close();
         pins.releaseAll();
     }
 
-    private void resubmitBackedUp() {
-        for (int left = backedUp.size(); left > 0; left--) {
-            submit(backedUp.remove());
-        }
+    /** An executor that runs no blocks is waiting for others, perhaps for the very one that asks, and has time to serve. */
+    private boolean isBehind() {
+        return host.clock().steadyMillis() < behindUntilMillis;
     }
 
-    private void submit(Queued next) {
-        scheduler.submit(next.requester, finished -> {
-            if (closed || sender.isBackedUp(next.requester)) {
-                backedUp.add(next);
-                finished.accept(0);
-            } else {
-                queued.merge(next.requester, -1, Integer::sum);
-                start(next.requester, next.request, finished);
+    private final class Chunks implements Responder.Source<ChunkRequest> {
+        /** An answer costs what was read for it or what is sent, whichever is more. */
+        @Override
+        public void answer(List<Asked<ChunkRequest>> requests, Consumer<List<Reply>> done) {
+            ChunkRequest request = requests.getFirst().request();
+            Function<ArchiveReader, byte[]> task = taskFor(requests.getFirst().peer(), request.wanted());
+            if (task == null) {
+                done.accept(List.of(new Reply(List.of(Chunk.refusal(request.request())), 0)));
+                return;
             }
-        });
-    }
-
-    /** An answer costs what was read for it or what is sent, whichever is more. */
-    private void start(Peer requester, ChunkRequest request, LongConsumer finished) {
-        Function<ArchiveReader, byte[]> task = taskFor(requester, request.wanted());
-        if (task == null) {
-            sender.send(requester, List.of(Chunk.refusal(request.request())));
-            finished.accept(0);
-            return;
+            archive.queryMetered(reader -> Chunk.split(request.request(), task.apply(reader)), (parts, costBytes) -> {
+                long bytes =
+                        parts.stream().mapToLong(part -> part.bytes().length()).sum();
+                host.monitor().count("snapshot.served_bytes", bytes);
+                done.accept(List.of(new Reply(parts, Math.max(costBytes, bytes))));
+            });
         }
-        archive.queryMetered(reader -> split(request.request(), task.apply(reader)), (parts, costBytes) -> {
-            long bytes = parts.stream().mapToLong(part -> part.bytes().length()).sum();
-            host.monitor().count("snapshot.served_bytes", bytes);
-            sender.send(requester, parts);
-            finished.accept(Math.max(costBytes, bytes));
-        });
+
+        @Override
+        public ChunkBusy busy(ChunkRequest request, int waitMillis) {
+            return new ChunkBusy(request.request(), waitMillis);
+        }
     }
 
     /** Returns a task that makes the answer, or null if this node does not hold what is wanted. */
@@ -193,19 +193,5 @@ public final class StateSyncServer {
         var out = ByteBuffer.allocate((int) bytes);
         records.forEach(record -> out.put(blocks.results(record).bytes().array()));
         return out.array();
-    }
-
-    private static List<Chunk> split(long request, byte[] answer) {
-        int parts = Math.ceilDiv(answer.length, Chunk.MAX_PART_BYTES);
-        if (parts == 0) {
-            return List.of(Chunk.refusal(request));
-        }
-        return IntStream.range(0, parts)
-                .mapToObj(part -> {
-                    int from = part * Chunk.MAX_PART_BYTES;
-                    int to = Math.min(answer.length, from + Chunk.MAX_PART_BYTES);
-                    return new Chunk(request, part, parts, Bytes.wrap(Arrays.copyOfRange(answer, from, to)));
-                })
-                .toList();
     }
 }

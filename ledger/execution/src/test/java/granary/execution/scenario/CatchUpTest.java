@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -245,8 +246,11 @@ class CatchUpTest {
         List<ExecutionMessage.Chunk> parts = asker.received(ExecutionMessage.Chunk.class).stream()
                 .sorted(Comparator.comparingInt(ExecutionMessage.Chunk::part))
                 .toList();
-        assertThat(parts).map(ExecutionMessage.Chunk::part).containsExactly(0, 1);
-        assertThat(parts).allMatch(part -> part.parts() == 2);
+        int count = Math.ceilDiv(expected.size(), ExecutionMessage.Chunk.MAX_PART_BYTES);
+        assertThat(parts)
+                .map(ExecutionMessage.Chunk::part)
+                .isEqualTo(IntStream.range(0, count).boxed().toList());
+        assertThat(parts).hasSizeGreaterThan(1).allMatch(part -> part.parts() == count);
         var joined = new ByteArrayOutputStream();
         parts.forEach(part -> joined.writeBytes(part.bytes().array()));
         assertThat(joined.toByteArray()).isEqualTo(expected.toByteArray());

@@ -15,7 +15,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ClientMessage.Found;
-import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
@@ -145,18 +144,15 @@ class KeptRegisterTest {
 
     @Test
     void teacherThatLeavesOutARecordIsBlamedAndPassedBy() {
-        assertLyingTeachersArePassedBy(envelope -> envelope.message() instanceof Chunk chunk
-                        && recordsIn(chunk) instanceof ProvenRecords truth
-                ? new Chunk(
-                        chunk.request(),
-                        0,
-                        1,
-                        Bytes.wrap(new ProvenRecords(
+        assertLyingTeachersArePassedBy(new AnswerForger(
+                world,
+                answer -> recordsIn(answer) instanceof ProvenRecords truth
+                        ? new ProvenRecords(
                                         truth.range(),
                                         truth.leaves().subList(1, truth.leaves().size()),
                                         truth.path())
-                                .encode()))
-                : envelope.message());
+                                .encode()
+                        : answer));
     }
 
     @Test
@@ -316,9 +312,9 @@ class KeptRegisterTest {
     }
 
     /** Null for a chunk of another kind. */
-    private static ProvenRecords recordsIn(Chunk chunk) {
+    private static ProvenRecords recordsIn(byte[] answer) {
         try {
-            return LayoutReader.decode(chunk.bytes().array(), ProvenRecords::read);
+            return LayoutReader.decode(answer, ProvenRecords::read);
         } catch (MalformedException e) {
             return null;
         }

@@ -6,7 +6,6 @@ import static granary.execution.scenario.Payers.QUIET;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.ExecutedBlock;
-import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.KeyUse;
@@ -69,6 +68,7 @@ class KeyLogRecoveryTest {
         fillOldPages();
         SimNode liar = layer.executor(1);
         Set<Long> askedOfLiar = new HashSet<>();
+        var forger = new AnswerForger(world, KeyLogRecoveryTest::withoutItsLastUse);
         world.links().rewrite(envelope -> {
             if (envelope.to().equals(liar)
                     && envelope.message() instanceof ChunkRequest(long request, ChunkQuery.Uses _)) {
@@ -78,10 +78,8 @@ class KeyLogRecoveryTest {
         });
         layer.corrupt(
                 liar,
-                envelope -> envelope.message() instanceof Chunk chunk
-                                && chunk.parts() == 1
-                                && askedOfLiar.contains(chunk.request())
-                        ? withoutItsLastUse(chunk)
+                envelope -> envelope.message() instanceof Chunk chunk && askedOfLiar.contains(chunk.request())
+                        ? forger.apply(envelope)
                         : envelope.message());
         SimNetwork.Rule noOldPages = world.links()
                 .drop(envelope -> envelope.message() instanceof ChunkRequest(long _, ChunkQuery.Uses uses)
@@ -176,10 +174,10 @@ class KeyLogRecoveryTest {
         assertThat(client.all(node, QUIET)).isEqualTo(payers.logged(QUIET));
     }
 
-    private static Chunk withoutItsLastUse(Chunk chunk) {
-        KeyLogPage page = LayoutReader.decode(chunk.bytes().array(), KeyLogPage::read);
+    private static byte[] withoutItsLastUse(byte[] answer) {
+        KeyLogPage page = LayoutReader.decode(answer, KeyLogPage::read);
         List<KeyUse> uses = page.uses().decode();
         var shorter = new KeyLogPage(page.before(), PackedUses.of(uses.subList(0, uses.size() - 1)), List.of());
-        return new Chunk(chunk.request(), 0, 1, Bytes.wrap(shorter.encode()));
+        return shorter.encode();
     }
 }

@@ -11,7 +11,7 @@ import java.util.Map;
  * is split evenly among the buckets that are not full. So a peer that is alone gets all of it, the total does not grow
  * with the number of greedy peers, and a peer that keeps within its share never waits for what the others have spent.
  */
-public final class SharedRate {
+public final class SharedRate implements PeerRate {
     private final Clock clock;
     private final long perSecond;
     private final long burstEach;
@@ -32,7 +32,7 @@ public final class SharedRate {
         return peer instanceof ClientId client ? new ClientId(client.member(), 0) : peer;
     }
 
-    /** Returns zero if the peer may be served now. Otherwise the wait is an estimate, since the shares may change. */
+    @Override
     public long waitMillis(Peer peer) {
         long nowMillis = clock.steadyMillis();
         if (nowMillis != splitMillis) {
@@ -46,6 +46,7 @@ public final class SharedRate {
         return waitMillis(peer) == 0;
     }
 
+    @Override
     public void charge(Peer peer, long cost) {
         long nowMillis = clock.steadyMillis();
         int payers = refilling.size();

@@ -6,6 +6,9 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The messages that executors send to each other and to the other layers. */
 public sealed interface ExecutionMessage extends Message {
@@ -27,21 +30,47 @@ public sealed interface ExecutionMessage extends Message {
     /** A state sync request, from an executor that is downloading a snapshot or backfilling older results. */
     record ChunkRequest(long request, ChunkQuery wanted) implements ExecutionMessage {}
 
+    /** What a {@link ChunkRequest} is answered with. */
+    sealed interface ChunkAnswer extends ExecutionMessage {
+        long request();
+    }
+
     /** One of the parts of an answer, in the layout that {@link ChunkQuery} gives. No parts means "I do not hold that". */
-    record Chunk(long request, int part, int parts, Bytes bytes) implements ExecutionMessage {
-        public static final int MAX_PARTS = 8;
-        public static final int MAX_PART_BYTES = 1 << 20;
+    record Chunk(long request, int part, int parts, Bytes bytes) implements ChunkAnswer {
+        public static final int MAX_PARTS = 128;
+        public static final int MAX_PART_BYTES = 64 << 10;
 
         public Chunk {
             MalformedException.require(
                     parts <= MAX_PARTS && part >= 0 && (part < parts || (part == 0 && parts == 0)), "no such part");
-            MalformedException.require(bytes.length() <= MAX_PART_BYTES, "a part has at most 1 MiB");
+            MalformedException.require(bytes.length() <= MAX_PART_BYTES, "a part has at most 64 KiB");
+        }
+
+        /** An empty answer is a refusal. */
+        public static List<Chunk> split(long request, byte[] answer) {
+            int parts = Math.ceilDiv(answer.length, MAX_PART_BYTES);
+            if (parts == 0) {
+                return List.of(refusal(request));
+            }
+            return IntStream.range(0, parts)
+                    .mapToObj(part -> {
+                        int from = part * MAX_PART_BYTES;
+                        int to = Math.min(answer.length, from + MAX_PART_BYTES);
+                        return new Chunk(request, part, parts, Bytes.wrap(Arrays.copyOfRange(answer, from, to)));
+                    })
+                    .toList();
         }
 
         public static Chunk refusal(long request) {
             return new Chunk(request, 0, 0, Bytes.EMPTY);
         }
     }
+
+    /** The answer to a {@link ChunkRequest} that the sender has no time for. It may be made again after so long. */
+    record ChunkBusy(long request, int waitMillis) implements ChunkAnswer {}
+
+    /** Withdraws a {@link ChunkRequest}. Whatever has not been sent of its answer never will be. */
+    record ChunkCancel(long request) implements ExecutionMessage {}
 
     /** Tells the orderers the height that the sender has applied, for backpressure. */
     record Progress(long height) implements ExecutionMessage {}

@@ -107,10 +107,16 @@ public sealed interface StorageMessage extends Message {
     record PieceRequest(Hash batch, long expiryMillis) implements StorageMessage {}
 
     /**
-     * Carries the node's own piece; or none, if it lacks it or is too busy; or those that prove the batch wrongly
-     * coded. From an executor it carries those that prove the batch void.
+     * Carries the node's own piece; or none, if it lacks it or is busy; or those that prove the batch wrongly coded. From
+     * an executor it carries those that prove the batch void.
+     *
+     * @param busyMillis if above zero, the node has not looked for the piece, and may be asked again after so long
      */
-    record Pieces(Hash batch, List<Piece> pieces) implements StorageMessage {}
+    record Pieces(Hash batch, List<Piece> pieces, int busyMillis) implements StorageMessage {
+        public Pieces(Hash batch, List<Piece> pieces) {
+            this(batch, pieces, 0);
+        }
+    }
 
     /**
      * A node that is repairing many pieces sends this to the other storage nodes each second, so that all repairing

@@ -67,6 +67,11 @@ public final class HostScope {
         }
 
         @Override
+        public boolean isDrained(Peer peer) {
+            return outer.network().isDrained(peer);
+        }
+
+        @Override
         public boolean hasRoom(Peer peer) {
             return outer.network().hasRoom(peer);
         }

@@ -11,6 +11,8 @@ import java.util.Collection;
  */
 public interface Network {
     int MAX_MESSAGE_BYTES = 4 << 20;
+    /** A link on which less than this waits counts as drained. */
+    int DRAINED_BYTES = 64 << 10;
 
     void send(Peer to, Message message);
 
@@ -27,6 +29,11 @@ public interface Network {
      * preparing a large message.
      */
     boolean hasRoom(Peer peer);
+
+    /** Whether the link is up and next to nothing waits to be sent on it. Answers for catching up are sent only then. */
+    default boolean isDrained(Peer peer) {
+        return hasRoom(peer);
+    }
 
     /**
      * Says that the message which is being received from this peer is of little or no use. Decoding takes time, so a

@@ -10,6 +10,8 @@ import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.ExecutionMessage.AttestationRequest;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkBusy;
+import granary.protocol.message.ExecutionMessage.ChunkCancel;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.ExecutionMessage.Echoed;
 import granary.protocol.message.ExecutionMessage.Progress;
@@ -32,6 +34,10 @@ final class ExecutionWire {
             case ChunkRequest(var request, var wanted) ->
                 out.setChunkRequest(
                         Execution.ChunkRequest.newBuilder().setRequest(request).setWanted(pack(wanted)));
+            case ChunkBusy(var request, var waitMillis) ->
+                out.setChunkBusy(
+                        Execution.ChunkBusy.newBuilder().setRequest(request).setWaitMillis(waitMillis));
+            case ChunkCancel(var request) -> out.setChunkCancel(request);
             case Chunk(var request, var part, var parts, var bytes) ->
                 out.setChunk(Execution.Chunk.newBuilder()
                         .setRequest(request)
@@ -52,6 +58,9 @@ final class ExecutionWire {
                 new ChunkRequest(
                         in.getChunkRequest().getRequest(),
                         unpack(in.getChunkRequest().getWanted(), ChunkQuery::read));
+            case CHUNK_BUSY ->
+                new ChunkBusy(in.getChunkBusy().getRequest(), in.getChunkBusy().getWaitMillis());
+            case CHUNK_CANCEL -> new ChunkCancel(in.getChunkCancel());
             case CHUNK ->
                 new Chunk(
                         in.getChunk().getRequest(),

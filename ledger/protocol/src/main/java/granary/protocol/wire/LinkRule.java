@@ -105,7 +105,8 @@ public record LinkRule(Peer from, Peer to) {
                 || message instanceof OrderingMessage.HistoryRequest
                 || message instanceof StorageMessage.PieceRequest
                 || message instanceof ExecutionMessage.AttestationRequest
-                || message instanceof ExecutionMessage.ChunkRequest;
+                || message instanceof ExecutionMessage.ChunkRequest
+                || message instanceof ExecutionMessage.ChunkCancel;
     }
 
     private static boolean isStoredData(Message message) {
@@ -115,7 +116,8 @@ public record LinkRule(Peer from, Peer to) {
                 || message instanceof OrderingMessage.History
                 || message instanceof StorageMessage.Pieces
                 || message instanceof ExecutionMessage.Attested
-                || message instanceof ExecutionMessage.Chunk;
+                || message instanceof ExecutionMessage.Chunk
+                || message instanceof ExecutionMessage.ChunkBusy;
     }
 
     private static boolean helpsToCatchUp(Message message) {

@@ -55,8 +55,11 @@ final class StorageWire {
             case SealRequest() -> out.setSealRequest(true);
             case Sealed(var seal) -> out.setSealed(pack(seal));
             case Repairing() -> out.setRepairing(Storage.Repairing.getDefaultInstance());
-            case Pieces(var batch, var pieces) ->
-                out.setPieces(Storage.Pieces.newBuilder().setBatch(pack(batch)).addAllPieces(packAll(pieces)));
+            case Pieces(var batch, var pieces, var busyMillis) ->
+                out.setPieces(Storage.Pieces.newBuilder()
+                        .setBatch(pack(batch))
+                        .addAllPieces(packAll(pieces))
+                        .setBusyMillis(busyMillis));
         };
     }
 
@@ -85,7 +88,8 @@ final class StorageWire {
             case PIECES ->
                 new Pieces(
                         unpack(in.getPieces().getBatch(), Hash::read),
-                        unpackAll(in.getPieces().getPiecesList(), Piece::read));
+                        unpackAll(in.getPieces().getPiecesList(), Piece::read),
+                        in.getPieces().getBusyMillis());
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();
         };
     }

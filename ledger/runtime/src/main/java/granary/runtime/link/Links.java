@@ -190,6 +190,12 @@ public final class Links implements Network {
     }
 
     @Override
+    public boolean isDrained(Peer peer) {
+        Link link = links.get(peer);
+        return link != null && link.sendQueue().hasRoom() && link.sendQueue().heldBytes() < DRAINED_BYTES;
+    }
+
+    @Override
     public boolean hasRoom(Peer peer) {
         Link link = links.get(peer);
         return link != null && link.sendQueue().hasRoom();

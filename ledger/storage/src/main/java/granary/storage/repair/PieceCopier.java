@@ -5,14 +5,18 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Peer;
-import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage;
-import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.request.OpenRequest;
+import granary.protocol.request.Priority;
+import granary.protocol.request.Request;
+import granary.protocol.request.RequestPolicy;
+import granary.protocol.request.Requester;
 import granary.protocol.verify.BatchVerifier;
 import granary.protocol.verify.Fault;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,22 +26,13 @@ import java.util.function.Consumer;
  * piece is checked against its batch's root. Whatever that node does not give promptly is left to be rebuilt.
  */
 final class PieceCopier {
-    /** The rate of copying. It is just below what a storage node serves to one repairing node, which would refuse more. */
-    private static final long BYTES_PER_SECOND = 7_000_000;
-
-    /** What a piece is charged beyond its data. */
-    private static final int REQUEST_BYTES = 1024;
-
     /** A piece that has not come after this long is rebuilt. */
     private static final long TIMEOUT_MILLIS = 1000;
-
     /** After a silence or a false piece, nothing is copied for this long. */
     private static final long REST_MILLIS = 20_000;
 
-    private record Copy(BatchHeader header, Clock.Timer timeout, Consumer<Optional<Piece>> done) {}
-
     private final Host host;
-    private final TokenBucket rate;
+    private final Requester requester;
     private final Map<Hash, Copy> copies = new LinkedHashMap<>();
     private NodeIdentity identity;
     private long restUntilMillis = Long.MIN_VALUE;
@@ -45,12 +40,13 @@ final class PieceCopier {
     PieceCopier(NodeIdentity identity, Host host) {
         this.identity = identity;
         this.host = host;
-        rate = new TokenBucket(
-                BYTES_PER_SECOND, BYTES_PER_SECOND / 10, host.clock().steadyMillis());
+        requester = new Requester(
+                host, RequestPolicy.of(Priority.CATCHING_UP, TIMEOUT_MILLIS, TIMEOUT_MILLIS, TIMEOUT_MILLIS), 1);
     }
 
     void enter(NodeIdentity next) {
         identity = next;
+        requester.enterEpoch(1);
     }
 
     /** Whether the predecessor can be asked now, and may have the batch. */
@@ -60,67 +56,86 @@ final class PieceCopier {
                 && host.network().isConnected(predecessor());
     }
 
-    long waitMillis() {
-        return rate.waitMillis(host.clock().steadyMillis());
-    }
-
     /** Calls back once, in a later event. The caller bounds how many copies it has open. */
     void copy(BatchHeader header, Consumer<Optional<Piece>> done) {
-        Hash batch = header.id();
-        rate.spend(
-                REQUEST_BYTES + identity.verifier().batches().code().pieceLength(header),
-                host.clock().steadyMillis());
-        Clock.Timer timeout = host.clock().after(TIMEOUT_MILLIS, () -> {
-            copies.remove(batch);
-            rest();
-            done.accept(Optional.empty());
-        });
-        copies.put(batch, new Copy(header, timeout, done));
-        ask(header);
+        var copy = new Copy(header, done);
+        copies.put(header.id(), copy);
+        copy.open.start();
     }
 
-    /** Repeats the requests that were lost with the link, or at the end of the epoch. */
     void connected(Peer peer) {
-        if (peer.equals(predecessor())) {
-            copies.values().forEach(copy -> ask(copy.header));
-        }
+        requester.connected(peer);
     }
 
     /** Returns false if no copy was waiting for this answer. */
     boolean receive(Peer sender, StorageMessage.Pieces answer) {
-        Copy copy = sender.equals(predecessor()) ? copies.remove(answer.batch()) : null;
-        if (copy == null) {
+        Copy copy = copies.get(answer.batch());
+        if (copy == null || !copy.open.answered(sender)) {
             return false;
         }
-        copy.timeout.cancel();
         BatchVerifier verifier = identity.verifier().batches();
         int index = verifier.code().pieceOf(identity.self().index(), answer.batch());
         Optional<Piece> offered =
                 answer.pieces().stream().filter(piece -> piece.index() == index).findFirst();
-        Optional<Piece> sound =
-                offered.filter(piece -> verifier.piece(copy.header, piece).holds());
-        if (offered.isPresent() && sound.isEmpty()) {
-            host.monitor().blame(sender, Fault.BAD_PIECE);
-            rest();
+        if (answer.busyMillis() > 0) {
+            copy.open.busy(sender, answer.busyMillis());
+        } else if (offered.isPresent()
+                && !verifier.piece(copy.header, offered.get()).holds()) {
+            copy.open.lied(sender, Fault.BAD_PIECE);
+            giveUp();
+        } else {
+            copies.remove(answer.batch());
+            copy.open.served(sender);
+            copy.open.finish();
+            copy.done.accept(offered);
         }
-        copy.done.accept(sound);
         return true;
     }
 
     void cancelAll() {
-        copies.values().forEach(copy -> copy.timeout.cancel());
         copies.clear();
+        requester.cancelAll();
     }
 
     private Peer predecessor() {
         return identity.isSeated() ? Guest.leaver(identity.self()) : identity.self();
     }
 
-    private void ask(BatchHeader header) {
-        host.network().send(predecessor(), new StorageMessage.PieceRequest(header.id(), header.expiryMillis()));
+    private void giveUp() {
+        restUntilMillis = host.clock().steadyMillis() + REST_MILLIS;
+        List<Copy> open = List.copyOf(copies.values());
+        cancelAll();
+        open.forEach(copy -> copy.done.accept(Optional.empty()));
     }
 
-    private void rest() {
-        restUntilMillis = host.clock().steadyMillis() + REST_MILLIS;
+    private final class Copy implements Request {
+        private final BatchHeader header;
+        private final Consumer<Optional<Piece>> done;
+        private final OpenRequest open = requester.open(this);
+
+        Copy(BatchHeader header, Consumer<Optional<Piece>> done) {
+            this.header = header;
+            this.done = done;
+        }
+
+        @Override
+        public List<Peer> candidates() {
+            return List.of(predecessor());
+        }
+
+        @Override
+        public long bytes() {
+            return identity.verifier().batches().code().pieceLength(header);
+        }
+
+        @Override
+        public void sendTo(List<Peer> peers) {
+            host.network().sendToAll(peers, new StorageMessage.PieceRequest(header.id(), header.expiryMillis()));
+        }
+
+        @Override
+        public void timedOut() {
+            giveUp();
+        }
     }
 }

@@ -78,7 +78,7 @@ public final class PieceRepairer {
         this.readiness = readiness;
         this.evidenceStore = evidenceStore;
         this.repaired = repaired;
-        fetcher = new PieceFetcher(identity.verifier(), host);
+        fetcher = PieceFetcher.forRepair(identity.verifier(), host);
         copier = new PieceCopier(identity, host);
         gapPace = new GapFillPacer(host.clock(), host.random());
         pace = new RepairPacer(identity.epoch().storage(), host.clock());
@@ -92,6 +92,7 @@ public final class PieceRepairer {
 
     public void connected(Peer peer) {
         copier.connected(peer);
+        fetcher.connected(peer);
     }
 
     public void onPieces(Peer sender, Pieces pieces) {
@@ -113,7 +114,7 @@ public final class PieceRepairer {
 
     /** The queues have been cleared, so the repairs that are under way must come to nothing. */
     public void abandonAll() {
-        repairs.keySet().forEach(fetcher::cancel);
+        fetcher.cancelAll();
         copier.cancelAll();
         repairs.clear();
         bytesInRepair = 0;
@@ -128,7 +129,7 @@ public final class PieceRepairer {
         }
         pace.shareWithNewcomers(identity.isSeated() ? 0 : otherNewcomers());
         while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
-            long waitMillis = Math.max(pace.waitMillis(), copier.waitMillis());
+            long waitMillis = pace.waitMillis();
             if (waitMillis > 0) {
                 pauseFor(waitMillis);
             } else if (!repairNextOf(missing.owed()) && !fillGap()) {

@@ -1,6 +1,7 @@
 package granary.storage.serve;
 
 import granary.protocol.genesis.Peer;
+import granary.protocol.limit.PeerRate;
 import granary.protocol.limit.SharedRate;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Clock;
@@ -12,7 +13,7 @@ import java.util.Map;
  * take all of its own rate and burst. Once it has none, the total is split evenly among those that are reading, so a
  * reader that keeps within its share is not refused for what the others have taken.
  */
-final class PieceReadRates {
+final class PieceReadRates implements PeerRate {
     /** A reader's burst once the total has no room. */
     private static final int SHARE_BURST_BYTES = 512 << 10;
 
@@ -29,11 +30,14 @@ final class PieceReadRates {
         shares = new SharedRate(clock, bytesPerSecondInAll, SHARE_BURST_BYTES);
     }
 
-    boolean allows(Peer reader) {
-        return hasRoom(ownOf(reader)) && (hasRoom(total) || shares.allows(reader));
+    @Override
+    public long waitMillis(Peer reader) {
+        long ownMillis = ownOf(reader).waitMillis(clock.steadyMillis());
+        return ownMillis > 0 || hasRoom(total) ? ownMillis : shares.waitMillis(reader);
     }
 
-    void charge(Peer reader, long bytes) {
+    @Override
+    public void charge(Peer reader, long bytes) {
         if (!hasRoom(total)) {
             shares.charge(reader, bytes);
         }

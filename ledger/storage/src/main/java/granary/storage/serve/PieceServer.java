@@ -1,29 +1,52 @@
 package granary.storage.serve;
 
-import granary.protocol.genesis.ClientId;
-import granary.protocol.genesis.Committee;
+import granary.protocol.batch.Piece;
 import granary.protocol.genesis.Epoch;
-import granary.protocol.genesis.Guest;
-import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
+import granary.protocol.limit.PeerRate;
 import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
+import granary.protocol.port.UnreadableDataException;
+import granary.protocol.request.Priority;
+import granary.protocol.request.Responder;
+import granary.protocol.request.Responder.Asked;
+import granary.protocol.request.Responder.Reply;
 import granary.protocol.verify.Fault;
+import granary.protocol.wire.Direction;
 import granary.storage.store.BatchKey;
+import granary.storage.store.StorageTable;
+import granary.storage.store.StoredPiece;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Serves pieces to executors, repairing nodes and members, whatever state this node is in. A piece carries its own
  * Merkle proof, and nodes that waited to be ready before serving could deadlock.
  */
 public final class PieceServer {
+    /** The requests that one reader may have waiting for the disk. */
+    private static final int MAX_WAITING_EACH = 512;
+    /** The pieces that one task reads. */
+    private static final int READS_PER_TASK = 16;
+    /** A task reads no further piece once it has read this much. */
+    private static final int BYTES_PER_TASK = 2 << 20;
+    /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
+    private static final int REQUEST_COST_BYTES = 1024;
+
     private final Host host;
+    private final Disk disk;
     private final PieceCache cache;
-    private final PieceReadQueue executors;
-    private final PieceReadQueue repairers;
-    private final PieceReadQueue members;
+    private final Responder<BatchKey> executors;
+    /** For executors that ask for expired batches, and so are replaying. */
+    private final Responder<BatchKey> replayers;
+
+    private final Responder<BatchKey> repairers;
+    private final Responder<BatchKey> members;
 
     /**
      * A reader needs at most a twentieth of its rate from one node. So these limits allow an executor 320 MB of batches
@@ -31,32 +54,84 @@ public final class PieceServer {
      * repairing nodes lets twenty of them keep the chain's pace of 36 MB a second beside twenty greedy ones, with a
      * quarter to spare.
      */
-    public PieceServer(Epoch epoch, Host host, Disk disk, PieceCache cache) {
+    public PieceServer(Epoch epoch, Host host, Disk disk, PieceCache cache, BooleanSupplier syncsAreWaiting) {
         this.host = host;
+        this.disk = disk;
         this.cache = cache;
         long scale = Math.max(1, 20 / epoch.piecesNeeded());
-        executors = new PieceReadQueue(host, disk, scale * 16_000_000, scale * 64_000_000);
-        repairers = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 96_000_000);
-        members = new PieceReadQueue(host, disk, scale * 8_000_000, scale * 24_000_000);
+        BiFunction<Priority, PeerRate, Responder<BatchKey>> responder = (priority, rate) -> new Responder<>(
+                host,
+                new Responder.Limits(priority, rate, MAX_WAITING_EACH, READS_PER_TASK),
+                syncsAreWaiting,
+                new Reads());
+        var executorsRate = new PieceReadRates(host.clock(), scale * 16_000_000, scale * 64_000_000);
+        executors = responder.apply(Priority.LIVE, executorsRate);
+        replayers = responder.apply(Priority.CATCHING_UP, executorsRate);
+        repairers = responder.apply(
+                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000));
+        members = responder.apply(
+                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000));
     }
 
     public void onRequest(Peer reader, PieceRequest request) {
         var key = new BatchKey(request.expiryMillis(), request.batch());
-        switch (reader) {
-            case ClientId client -> members.serve(client.member(), reader, key, cache.get(key));
-            case NodeId node -> serve(node.layer(), node.index(), reader, key);
-            // A newcomer waits in a line of its own, beside that of its seat's holder.
-            case Guest newcomer ->
-                serve(newcomer.layer(), Committee.MAX_SIZE + newcomer.seat().index(), reader, key);
-            case Outsider _ -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
+        switch (Direction.End.of(reader)) {
+            case MEMBER -> serve(members, reader, key);
+            case HOLDER -> serve(repairers, reader, key);
+            case EXECUTOR ->
+                serve(request.expiryMillis() < host.clock().wallMillis() ? replayers : executors, reader, key);
+            case ORDERER, OUTSIDER -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
         }
     }
 
-    private void serve(Layer layer, int line, Peer reader, BatchKey key) {
-        switch (layer) {
-            case EXECUTION -> executors.serve(line, reader, key, cache.get(key));
-            case STORAGE -> repairers.serve(line, reader, key, cache.get(key));
-            case ORDERING -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
+    private void serve(Responder<BatchKey> responder, Peer reader, BatchKey key) {
+        StoredPiece cached = cache.get(key);
+        if (cached == null) {
+            responder.submit(reader, key);
+        } else {
+            responder.submit(reader, key, reply(key, cached.pieces()));
+        }
+    }
+
+    /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
+    private List<Reply> readSome(List<Asked<BatchKey>> requests) {
+        var replies = new ArrayList<Reply>();
+        for (long bytes = 0;
+                replies.size() < requests.size() && bytes < BYTES_PER_TASK;
+                bytes += replies.getLast().costBytes()) {
+            BatchKey key = requests.get(replies.size()).request();
+            replies.add(reply(key, read(key)));
+        }
+        return replies;
+    }
+
+    private List<Piece> read(BatchKey key) {
+        byte[] stored = disk.get(StorageTable.PIECES.key(key));
+        return stored == null
+                ? List.of()
+                : UnreadableDataException.decodeStored(stored, StoredPiece::read)
+                        .pieces();
+    }
+
+    private static Reply reply(BatchKey key, List<Piece> pieces) {
+        return new Reply(
+                List.of(new Pieces(key.batch(), pieces)),
+                REQUEST_COST_BYTES
+                        + pieces.stream()
+                                .mapToLong(piece -> piece.data().length())
+                                .sum());
+    }
+
+    private final class Reads implements Responder.Source<BatchKey> {
+        @Override
+        public void answer(List<Asked<BatchKey>> requests, Consumer<List<Reply>> done) {
+            host.workers().runInBackground(() -> readSome(requests), done);
+        }
+
+        @Override
+        public Pieces busy(BatchKey key, int waitMillis) {
+            host.monitor().count("reads_refused", 1);
+            return new Pieces(key.batch(), List.of(), waitMillis);
         }
     }
 }

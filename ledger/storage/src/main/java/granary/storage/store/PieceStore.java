@@ -89,6 +89,7 @@ public final class PieceStore {
     private BlockHeader followed;
     private CutHorizon horizon;
     private Consumer<ChainSegment> beforeFollowing = _ -> {};
+    private int syncsUnderWay;
 
     public PieceStore(Epoch epoch, Disk disk) {
         this.epoch = epoch;
@@ -163,7 +164,9 @@ public final class PieceStore {
             current.put(key, new Current(store.signedHeader(), State.SYNCING));
             holding.putIn(writes).put(StorageTable.CURRENT.key(key), batch.encode());
         }
+        syncsUnderWay++;
         disk.sync(writes, () -> {
+            syncsUnderWay--;
             held.forEach((key, batch) -> {
                 overtaken.remove(key);
                 if (stateOf(key) == State.SYNCING) {
@@ -172,6 +175,11 @@ public final class PieceStore {
             });
             durable.run();
         });
+    }
+
+    /** Whether the disk is behind: it was given one tick's pieces before it had synced the last tick's. */
+    public boolean areSyncsWaiting() {
+        return syncsUnderWay > 1;
     }
 
     private @Nullable State stateOf(BatchKey key) {

@@ -260,6 +260,11 @@ public final class ByzantineInterceptor<M extends Machine> implements Machine, I
         }
 
         @Override
+        public boolean isDrained(Peer peer) {
+            return host.network().isDrained(peer);
+        }
+
+        @Override
         public boolean hasRoom(Peer peer) {
             return host.network().hasRoom(peer);
         }

@@ -63,6 +63,10 @@ final class LinkEnd {
         return far.owner;
     }
 
+    boolean isDrained() {
+        return (connection != null && connection.stream != null) ? connection.stream.isDrained() : hasRoom();
+    }
+
     boolean hasRoom() {
         return connection != null
                 && (connection.stream == null ? connection.unread < ROOM : connection.stream.hasRoom());

@@ -232,6 +232,12 @@ final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
     }
 
     @Override
+    public boolean isDrained(Peer peer) {
+        return isSelf(peer)
+                || process.endsByPeer().getOrDefault(peer, List.of()).stream().anyMatch(LinkEnd::isDrained);
+    }
+
+    @Override
     public boolean hasRoom(Peer peer) {
         for (LinkEnd end : process.endsByPeer().getOrDefault(peer, List.of())) {
             if (end.hasRoom()) {

@@ -41,7 +41,7 @@ public final class CorruptingHolder extends ByzantineBehaviour {
     public void onIncoming(Peer sender, Message message) {
         if (message instanceof Store store && context.random().nextInt(4) == 0) {
             borrow(store.signedHeader().header());
-        } else if (message instanceof Pieces(Hash batch, List<Piece> pieces) && !pieces.isEmpty()) {
+        } else if (message instanceof Pieces(Hash batch, List<Piece> pieces, int _) && !pieces.isEmpty()) {
             borrowed.put(batch, pieces.getFirst());
         }
         context.deliver(sender, message);
@@ -50,7 +50,7 @@ public final class CorruptingHolder extends ByzantineBehaviour {
     @Override
     public void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
-            case Pieces(Hash batch, List<Piece> pieces)
+            case Pieces(Hash batch, List<Piece> pieces, int _)
             when !pieces.isEmpty() && spoilsPieces() -> {
                 context.told();
                 context.send(to, new Pieces(batch, insteadOf(batch, pieces.getFirst())));

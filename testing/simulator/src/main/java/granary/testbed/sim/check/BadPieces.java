@@ -87,7 +87,7 @@ final class BadPieces {
         return switch (message) {
             case Store(SignedHeader signed, Piece piece) ->
                 isBad(signed.header(), piece) || isAnothers(receiver, signed.header(), piece);
-            case Pieces(Hash batch, List<Piece> pieces) -> {
+            case Pieces(Hash batch, List<Piece> pieces, int _) -> {
                 BatchHeader header = headers.get(batch);
                 yield header != null && pieces.stream().anyMatch(piece -> isBad(header, piece));
             }

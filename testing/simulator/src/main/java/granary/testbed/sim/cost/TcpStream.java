@@ -91,6 +91,10 @@ public final class TcpStream {
         source = new SimThreads.Source(turn);
     }
 
+    public boolean isDrained() {
+        return outboxBytes() < Network.DRAINED_BYTES;
+    }
+
     public boolean hasRoom() {
         return outboxBytes() < ROOMY_BYTES;
     }

@@ -61,7 +61,7 @@ class PieceHandoverTest {
         ledger.world()
                 .links()
                 .rewrite(sent -> sent.from().equals(liar)
-                                && sent.message() instanceof StorageMessage.Pieces(var batch, var pieces)
+                                && sent.message() instanceof StorageMessage.Pieces(var batch, var pieces, int _)
                         ? new StorageMessage.Pieces(
                                 batch,
                                 pieces.stream()
