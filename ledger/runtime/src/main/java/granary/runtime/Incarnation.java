@@ -117,7 +117,12 @@ final class Incarnation implements Executor, Clock, Workers {
 
     @Override
     public Parallel parallel() {
-        return pools::forkAndJoin;
+        return isCrowded() ? Parallel.SERIAL : pools::forkAndJoin;
+    }
+
+    @Override
+    public boolean isCrowded() {
+        return CrowdGauge.OF_THIS_MACHINE.isCrowded();
     }
 
     private <T> void hand(Executor pool, Supplier<T> task, Consumer<T> done) {

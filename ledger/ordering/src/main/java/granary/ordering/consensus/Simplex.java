@@ -122,7 +122,7 @@ public final class Simplex {
         activeViews = new ActiveViews(identity.epoch(), certificates);
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
         pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain());
-        schedule = new ProposalSchedule(identity.epoch().timing(), host.clock(), pool);
+        schedule = new ProposalSchedule(identity.epoch().timing(), host, pool);
         builder = new BlockBuilder(verifier, host, pool, pressure);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);
         voteCollector = new VoteCollector(identity, host, checks, certificates, probe, this::onGathered, evidence -> {

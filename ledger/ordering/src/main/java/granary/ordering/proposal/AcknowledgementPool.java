@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -63,6 +64,12 @@ public final class AcknowledgementPool {
 
     /** A holder that has sent an invalid signature is ignored for this many batch lifetimes. */
     private static final int IGNORED_LIFETIMES = 4;
+
+    /** How many lists of batches are remembered with their signers. Forgetting one can only keep a block from being early. */
+    private static final int MAX_LISTINGS = 256;
+
+    /** A list of batches, and the holders that have signed just that list. */
+    private record Listing(List<Hash> ids, BitSet signers) {}
 
     /** A batch and the holders that have acknowledged it. Times are by the steady clock. */
     static final class Entry {
@@ -103,15 +110,11 @@ public final class AcknowledgementPool {
                     : Stream.concat(parts.stream(), loneParts.values().stream()).toList();
         }
 
-        private boolean becomesAgreedBy(Part latest, int quorum) {
+        private boolean becomesAgreedBy(Listing latest, int quorum) {
             if (agreed || parts.size() < quorum) {
                 return false;
             }
-            int alike = 0;
-            for (Part part : parts) {
-                alike += part.ids().equals(latest.ids()) ? 1 : 0;
-            }
-            agreed = alike >= quorum;
+            agreed = latest.signers().cardinality() >= quorum;
             return agreed;
         }
 
@@ -142,9 +145,9 @@ public final class AcknowledgementPool {
     /** For each holder, how many of its batches here are not vouched for. */
     private final int[] unvouched;
 
+    private final SequencedMap<List<Hash>, Listing> listings = new LinkedHashMap<>();
     private final long[] ignoredUntilMillis;
     private long nextNumber;
-    private List<Hash> lastIds = List.of();
 
     public AcknowledgementPool(Verifier verifier, Host host, FinalizedChain chain) {
         this.verifier = verifier;
@@ -168,7 +171,9 @@ public final class AcknowledgementPool {
             Entry known = entries.get(signed);
             named.add(known != null ? known : new Entry(signed, signed.header().id(), nowMillis, nextNumber++));
         }
-        var part = new Part(idsOf(named), acknowledgement.holder(), acknowledgement.signature());
+        Listing listing = listingOf(named);
+        listing.signers().set(acknowledgement.holder());
+        var part = new Part(listing.ids(), acknowledgement.holder(), acknowledgement.signature());
         boolean news = false;
         var doubtful = new ArrayList<Entry>();
         for (Entry entry : named) {
@@ -177,7 +182,7 @@ public final class AcknowledgementPool {
                     entry.loneParts.putIfAbsent(part.holder(), part);
                 }
             } else if (takesPlace(entry, part.holder())) {
-                news |= join(entry, part, nowMillis);
+                news |= join(entry, part, listing, nowMillis);
                 if (!vouched.contains(entry)) {
                     doubtful.add(entry);
                 }
@@ -189,16 +194,21 @@ public final class AcknowledgementPool {
         return news;
     }
 
-    /** Most holders name the same batches in a tick. They then share one list, which is also quick to compare. */
-    private List<Hash> idsOf(List<Entry> named) {
+    /** Most holders name the same batches in a tick, and then share one list. */
+    private Listing listingOf(List<Entry> named) {
         var ids = new ArrayList<Hash>(named.size());
         for (Entry entry : named) {
             ids.add(entry.id);
         }
-        if (!ids.equals(lastIds)) {
-            lastIds = List.copyOf(ids);
+        Listing listing = listings.get(ids);
+        if (listing == null) {
+            listing = new Listing(List.copyOf(ids), new BitSet());
+            listings.put(ids, listing);
+            if (listings.size() > MAX_LISTINGS) {
+                listings.pollFirstEntry();
+            }
         }
-        return lastIds;
+        return listing;
     }
 
     private static boolean isOfOneLane(List<Entry> named) {
@@ -212,11 +222,11 @@ public final class AcknowledgementPool {
     }
 
     /** Returns whether the batch is new, or has just been vouched for or agreed on. */
-    private boolean join(Entry entry, Part part, long nowMillis) {
+    private boolean join(Entry entry, Part part, Listing listing, long nowMillis) {
         entry.holders.set(part.holder());
         entry.parts.add(part);
         if (vouched.contains(entry)) {
-            return entry.becomesAgreedBy(part, epoch.storage().quorum()) || entry.parts.size() == 1;
+            return entry.becomesAgreedBy(listing, epoch.storage().quorum()) || entry.parts.size() == 1;
         }
         unvouched[part.holder()]++;
         if (entry.parts.size() <= epoch.storage().faults()) {
@@ -324,6 +334,7 @@ public final class AcknowledgementPool {
     void forget(int holder) {
         ignoredUntilMillis[holder] =
                 host.clock().steadyMillis() + IGNORED_LIFETIMES * epoch.timing().batchLifetimeMillis();
+        listings.values().forEach(listing -> listing.signers().clear(holder));
         for (Entry entry : List.copyOf(entries.values())) {
             if (entry.parts.removeIf(part -> part.holder() == holder)) {
                 entry.holders.clear(holder);

@@ -7,7 +7,10 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.dispersal.TickPhase;
 import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
+import granary.protocol.port.Host;
+import granary.protocol.port.Workers;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides when the next block is due: a tick after the last one while any batch waits, and otherwise after a second. A
@@ -15,6 +18,8 @@ import java.util.OptionalLong;
  *
  * <p>A leader proposes sooner once every waiting batch is certified. Such a block is early by its own timestamp. While no
  * batch waits, the next is due that much later, up to half a tick, or it would often come just before its batches.
+ *
+ * <p>On a crowded machine a leader ignores the tick's phase, and proposes no empty block that the voters can do without.
  */
 public final class ProposalSchedule {
     /** The time between blocks while no batch is waiting. */
@@ -27,6 +32,7 @@ public final class ProposalSchedule {
     private static final int LAGGING_BLOCKS = 3;
 
     private final Clock clock;
+    private final Workers workers;
     private final long tickMillis;
     private final AcknowledgementPool pool;
     private long lastBlockView;
@@ -52,9 +58,11 @@ public final class ProposalSchedule {
     private long earlyMillis;
 
     private long laggingInARow;
+    private boolean crowded;
 
-    public ProposalSchedule(Timing timing, Clock clock, AcknowledgementPool pool) {
-        this.clock = clock;
+    public ProposalSchedule(Timing timing, Host host, AcknowledgementPool pool) {
+        clock = host.clock();
+        workers = host.workers();
         this.pool = pool;
         tickMillis = timing.tickMillis();
         lastBlockMillis = clock.steadyMillis();
@@ -65,6 +73,7 @@ public final class ProposalSchedule {
     public void onNotarized(ViewState viewState) {
         if (viewState.view > lastBlockView) {
             lastBlockView = viewState.view;
+            crowded = workers.isCrowded();
             Block block = viewState.proposal == null ? null : viewState.proposal.block();
             lastBlockWasEmpty = block != null && block.isEmpty();
             boolean lags = block != null && pool.knewMostOf(block.certificate().batches(), lastBlockMillis);
@@ -84,12 +93,17 @@ public final class ProposalSchedule {
                 : Math.min(tickMillis / 2, TickPhase.PROPOSE.millisAhead(header.timeMillis(), tickMillis));
     }
 
-    /** Returns when this node's own block is due. */
-    public long dueFromUs(Ancestry.Known tip) {
+    /**
+     * Returns when this node's own block is due.
+     *
+     * @param allKnowWhatIsOrdered whether no voter can think that a batch of a final block still waits
+     */
+    public long dueFromUs(Ancestry.Known tip, BooleanSupplier allKnowWhatIsOrdered) {
         if (isAtBoundary(tip)) {
             return lastBlockMillis;
         }
-        long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));
+        long dueMillis = Math.min(
+                lastBlockMillis + IDLE_MILLIS, crowded ? deadlineInCrowd(tip, allKnowWhatIsOrdered) : deadline(tip));
         return mayProposeEarly(tip) ? Math.min(dueMillis, lastBlockMillis + tickMillis / 2) : dueMillis;
     }
 
@@ -122,12 +136,24 @@ public final class ProposalSchedule {
         if (earlyMillis == 0) {
             return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
         }
-        // Voters allow a waiting batch a tick, of which a tenth is left for this node's sync.
-        long forWaitingMillis =
-                Math.max(lastBlockMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis) - tickMillis / 10);
         return Math.min(
-                Math.min(lastBlockMillis + earlyMillis + tickMillis, forWaitingMillis),
+                Math.min(lastBlockMillis + earlyMillis + tickMillis, lastMoment(tip)),
                 TickPhase.PROPOSE.nextAfter(nextTickMillis(), tickMillis, clock));
+    }
+
+    /** Batches come in every second tick, so a block waits for them as long as the voters and the chain's followers allow. */
+    private long deadlineInCrowd(Ancestry.Known tip, BooleanSupplier allKnowWhatIsOrdered) {
+        if (!tip.batches().isEmpty() || !(lastBlockWasEmpty || allKnowWhatIsOrdered.getAsBoolean())) {
+            return lastBlockMillis + tickMillis;
+        }
+        return Math.min(lastMoment(tip), lastBlockWasEmpty ? ViewState.NEVER : lastBlockMillis + 3 * tickMillis);
+    }
+
+    /** Voters allow a waiting batch a tick, of which a tenth is left for this node's sync. */
+    private long lastMoment(Ancestry.Known tip) {
+        return Math.max(
+                lastBlockMillis + tickMillis,
+                tickAfter(lastBlockMillis, pool.namedSince(tip.batches())) - tickMillis / 10);
     }
 
     private long tickAfter(long blockMillis, OptionalLong waitingSinceMillis) {

@@ -65,6 +65,11 @@ public final class Disperser {
             return 1;
         }
 
+        /** Whether batches are to leave only in every second period, full ones too, so that other nodes can rest between. */
+        default boolean isAtHalfPace() {
+            return false;
+        }
+
         /** Whether a batch that is overdue is most likely waiting its turn, and its pieces should be offered less often. */
         default boolean isCongested() {
             return false;
@@ -243,7 +248,10 @@ public final class Disperser {
         coding = true;
         lastCutMillis = clock.steadyMillis();
         long skippedMillis = (owner.periodsToNextBatch(dispersals.size() + 1) - 1) * periodMillis;
-        nextCutMillis = TickPhase.CUT.nextAfter(clock.steadyMillis() + skippedMillis, periodMillis, clock);
+        boolean halfPace = owner.isAtHalfPace();
+        long leavesMillis = halfPace ? nextCutMillis : lastCutMillis;
+        nextCutMillis =
+                TickPhase.CUT.nextAfter(lastCutMillis + skippedMillis, (halfPace ? 2 : 1) * periodMillis, clock);
         List<TransactionIntake.Checked> batch = intake.takeBatch();
         long cutMillis = nextCutTime();
         host.workers().run(() -> code(batch, cutMillis), cut -> {
@@ -251,11 +259,22 @@ public final class Disperser {
             var counts = new LinkedHashMap<Submission, Integer>();
             batch.forEach(checked -> counts.merge(checked.submission(), 1, Integer::sum));
             cut.ifPresentOrElse(
-                    signed -> disperse(signed, counts),
+                    signed -> runAt(leavesMillis, () -> disperse(signed, counts)),
                     () -> counts.keySet().stream().filter(Submission::isWanted).forEach(Submission::unsigned));
             cutIfDue();
             keepTicking();
         });
+    }
+
+    private void runAt(long steadyMillis, Runnable step) {
+        if (steadyMillis <= clock.steadyMillis()) {
+            step.run();
+        } else {
+            clock.after(steadyMillis - clock.steadyMillis(), () -> {
+                step.run();
+                keepTicking();
+            });
+        }
     }
 
     /** The cut time always rises, so the same bytes cut twice are two batches. */

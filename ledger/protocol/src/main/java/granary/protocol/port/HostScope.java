@@ -92,6 +92,11 @@ public final class HostScope {
         }
 
         @Override
+        public boolean isCrowded() {
+            return outer.workers().isCrowded();
+        }
+
+        @Override
         public <T> void runInBackground(Supplier<T> task, Consumer<T> done) {
             outer.workers().runInBackground(task, result -> ifOpen(() -> done.accept(result)));
         }

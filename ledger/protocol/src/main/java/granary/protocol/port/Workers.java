@@ -22,4 +22,9 @@ public interface Workers {
     default Parallel parallel() {
         return Parallel.SERIAL;
     }
+
+    /** Whether the machine's processors are nearly all in use, so that fewer and larger rounds would finish sooner. It is only a hint. */
+    default boolean isCrowded() {
+        return false;
+    }
 }

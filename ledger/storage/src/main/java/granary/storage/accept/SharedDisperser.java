@@ -139,6 +139,12 @@ public final class SharedDisperser implements Disperser.Owner {
                         < StorageMessage.maxUnderWay(identity.epoch().capacity());
     }
 
+    /** Most of a tick's cost does not depend on its transfers, so on a crowded machine half the ticks carry more. */
+    @Override
+    public boolean isAtHalfPace() {
+        return host.workers().isCrowded();
+    }
+
     @Override
     public long finalMillis() {
         return pieceStore.followed().timeMillis();

@@ -271,6 +271,11 @@ final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
         return (parts, part) -> Parallel.SERIAL.forEach(parts, index -> part.accept(parts - 1 - index));
     }
 
+    @Override
+    public boolean isCrowded() {
+        return process.isCrowded();
+    }
+
     /** The task runs well before its event, so that what it read from the disk may have changed by then. */
     private <T> void work(int usualMicros, Supplier<T> task, Consumer<T> done) {
         runAfter(process.delayOfWorkMicros(usualMicros / 2), () -> {

@@ -39,6 +39,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     private boolean everFaulty;
     private long clockSkewMillis;
     private int slowdown = 1;
+    private boolean crowded;
     private Roster roster;
 
     SimProcess(SimWorld world, int number, Peer name, PublicKey key, Directory directory) {
@@ -95,6 +96,15 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
     /** Makes the wall clock jump, so that it is this far ahead of the true time, or behind if negative. */
     public final void setClockSkew(long millis) {
         clockSkewMillis = millis;
+    }
+
+    /** Sets what the process is told about its machine's processors. It makes nothing slower. */
+    public final void setCrowded(boolean now) {
+        crowded = now;
+    }
+
+    final boolean isCrowded() {
+        return crowded;
     }
 
     /** Makes its tasks and its disk this many times slower than usual. */
