@@ -249,6 +249,9 @@ public final class Disperser {
         lastCutMillis = clock.steadyMillis();
         long skippedMillis = (owner.periodsToNextBatch(dispersals.size() + 1) - 1) * periodMillis;
         boolean halfPace = owner.isAtHalfPace();
+        if (halfPace) {
+            host.monitor().count("batches_at_half_pace", 1);
+        }
         long leavesMillis = halfPace ? nextCutMillis : lastCutMillis;
         nextCutMillis =
                 TickPhase.CUT.nextAfter(lastCutMillis + skippedMillis, (halfPace ? 2 : 1) * periodMillis, clock);
