@@ -3,8 +3,10 @@ package granary.execution;
 import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.keys.KeyWindow;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Terms;
 import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
@@ -152,6 +154,22 @@ public record HeapRequirement(
     /** Does as {@link #atMost(Epoch)}, with room for a charter with these terms too. */
     public static HeapRequirement atMost(Epoch epoch, Terms next) {
         return under(epoch, Stream.of(next), ExecutionTuning.STANDARD).withOpening(atMost(epoch).openingBytes);
+    }
+
+    /** Adds room for that many more members with the standard limits. An observer takes less than a member. */
+    public HeapRequirement withRoomFor(int moreMembers) {
+        // A member's reservation is taken from the others', but even the smallest has a bucket of the least depth.
+        long moreIds = moreMembers * BlockBudget.depthOf(1);
+        return new HeapRequirement(
+                ids + moreIds,
+                accounts + (long) moreMembers * RecordLimits.STANDARD.accounts(),
+                holds + 2L * moreMembers * RecordLimits.STANDARD.holds(),
+                openingBytes,
+                keyBytes + Math.ceilDiv(keyBytes, ids - unwrittenUses) * moreIds,
+                unwrittenUses,
+                workingBytes,
+                members + moreMembers,
+                executors);
     }
 
     /** Returns the heap for the live ledger. A fifth is the collector's, for new objects and for room to move old ones. */

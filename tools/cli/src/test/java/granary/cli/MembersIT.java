@@ -49,8 +49,12 @@ class MembersIT {
             granary.offline("amend --rekey-member 45").wasBadInput("no member", "0 to 44");
             granary.offline("amend --remove 44").wasBadInput("cannot be removed");
 
+            List<JsonNode> pids = granary.offline("status").done().get("nodes").findValues("pid");
             granary.offline("amend --admit Orchard --observer Auditor=" + auditorsKey)
                     .done();
+            assertThat(granary.offline("status").done().get("nodes").findValues("pid"))
+                    .as("no node restarts")
+                    .isEqualTo(pids);
 
             assertThat(granary.run("account open --member Orchard --asset UNIT@0")
                             .done()

@@ -25,6 +25,7 @@ import granary.runtime.DirectoryFile;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
+import granary.runtime.monitor.ProcessStats;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -167,12 +168,11 @@ public final class LocalAmendment {
         starter.accept(newcomers);
         Epoch present = pending.epoch();
         Terms next = draft.charter().terms();
-        if (HeapRequirement.atMost(present, next).mebibytes()
-                > HeapRequirement.atMost(present, present.terms()).mebibytes()) {
-            enlargeHeaps(present.execution().seated().stream()
-                    .filter(seat -> next.seat(seat).key().equals(present.keyOf(seat)))
-                    .toList());
-        }
+        enlargeHeaps(
+                present.execution().seated().stream()
+                        .filter(seat -> next.seat(seat).key().equals(present.keyOf(seat)))
+                        .toList(),
+                HeapRequirement.atMost(present, next));
         if (recovery != null) {
             starter.accept(LocalRecovery.stoppedOrderers(network, next));
             recovery.decide(
@@ -237,9 +237,10 @@ public final class LocalAmendment {
     }
 
     /** A JVM's heap is fixed when it starts, and an executor signs <i>ready</i> only if its own is large enough for the charter. */
-    private void enlargeHeaps(List<NodeId> staying) {
-        for (NodeId executor : staying) {
-            if (network.process(executor).isPresent()) {
+    private void enlargeHeaps(List<NodeId> staying, HeapRequirement needed) {
+        for (NodeReport report : network.status(staying, ANSWER_TIME)) {
+            NodeId executor = report.node();
+            if (!needed.isMetBy(report.metrics().getOrDefault(ProcessStats.HEAP_LIMIT_METRIC, Long.MAX_VALUE))) {
                 progress.accept("Restarting " + executor + " with a larger heap.");
                 network.stop(List.of(executor));
                 starter.accept(List.of(roster.holderOf(executor)));

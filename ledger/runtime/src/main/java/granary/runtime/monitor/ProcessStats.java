@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /** Reads this process's id, processor time and memory use from the operating system. */
 public final class ProcessStats {
+    /** The most heap that the process may use is reported under this name. */
+    public static final String HEAP_LIMIT_METRIC = "process.heap_limit_bytes";
+
     private static final Path LINUX_STATUS = Path.of("/proc/self/status");
 
     private ProcessStats() {}
@@ -16,6 +19,7 @@ public final class ProcessStats {
     public static void addTo(Map<String, Long> metrics) {
         ProcessHandle self = ProcessHandle.current();
         metrics.put("process.pid", self.pid());
+        metrics.put(HEAP_LIMIT_METRIC, Runtime.getRuntime().maxMemory());
         // This clock is monotonic. Machines that both ask this process can compare their own through it.
         metrics.put("process.clock_micros", System.nanoTime() / 1000);
         self.info().totalCpuDuration().ifPresent(cpu -> metrics.put("process.cpu_millis", cpu.toMillis()));

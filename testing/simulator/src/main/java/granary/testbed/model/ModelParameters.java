@@ -1,7 +1,7 @@
 package granary.testbed.model;
 
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.genesis.Terms;
@@ -15,12 +15,13 @@ public record ModelParameters(
         this(founderKeys.size(), founderKeys, limits, idSkewMillis, idWindowMillis);
     }
 
-    public static ModelParameters of(Genesis genesis) {
+    public static ModelParameters of(Epoch epoch) {
         return new ModelParameters(
-                genesis.members().stream().map(Member::clientKey).toList(),
-                genesis.capacity().limits(),
-                genesis.timing().idSkewMillis(),
-                genesis.timing().idWindowMillis());
+                epoch.genesis().members().size(),
+                epoch.members().stream().map(Member::clientKey).toList(),
+                epoch.capacity().limits(),
+                epoch.timing().idSkewMillis(),
+                epoch.timing().idWindowMillis());
     }
 
     /** Returns the parameters from a charter's opening block on. The timing is that of genesis for ever. */

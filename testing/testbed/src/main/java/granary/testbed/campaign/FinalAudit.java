@@ -51,7 +51,7 @@ record FinalAudit(long blocks, long transactions, List<String> problems) {
         OpeningAccounts opening = AccountsFile.readBeside(network.genesis(), network.genesisFile());
         var nodes = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
-                var audit = new Audit(runtime, network.keys().memberClient(0), nodes, opening, TIMEOUT)) {
+                var audit = new Audit(runtime, network.clientKey(0), nodes, opening, TIMEOUT)) {
             return audit.run(OptionalLong.of(height), (_, _) -> {});
         }
     }

@@ -13,6 +13,9 @@ import java.util.List;
  * @param machineMib the memory of the machine, or of its container
  */
 record ExecutorMemory(Directory directory, long machineMib, int processors) {
+    /** How many members or observers can be admitted before an executor must be restarted with a larger heap. */
+    private static final int SPARE_MEMBERS = 8;
+
     /** A ledger with so many founding accounts is no trial, so its executors spend memory to save processor time. */
     private static final int MANY_ACCOUNTS = 1_000_000;
 
@@ -87,7 +90,8 @@ record ExecutorMemory(Directory directory, long machineMib, int processors) {
     /** A pending amendment counts, so that a restart makes an executor ready for it. */
     private HeapRequirement most() {
         return HeapRequirement.atMost(
-                epoch(), directory.amendment().map(Amendment::terms).orElse(epoch().terms()));
+                        epoch(), directory.amendment().map(Amendment::terms).orElse(epoch().terms()))
+                .withRoomFor(SPARE_MEMBERS);
     }
 
     private Epoch epoch() {

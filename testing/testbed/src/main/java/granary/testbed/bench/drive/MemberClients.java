@@ -2,6 +2,7 @@ package granary.testbed.bench.drive;
 
 import granary.client.GranaryClient;
 import granary.client.keys.Claimant;
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.SigningMode;
 import granary.client.sign.SigningQueue;
 import granary.localnet.LocalNetwork;
@@ -80,7 +81,7 @@ public final class MemberClients implements AutoCloseable {
                 network.plan().signing() == NetworkPlan.Signing.EACH ? SigningMode.EACH : SigningMode.SHARED;
         for (int member : share.members()) {
             var verifier = new Verifier(network.epoch(), Ed25519.SCHEME);
-            Signer key = network.keys().memberClient(member);
+            Signer key = network.clientKey(member);
             boolean lies = liars.contains(member);
             faulted.add(new FaultedMember(
                     links,
@@ -95,7 +96,12 @@ public final class MemberClients implements AutoCloseable {
             spareBesideAKey.ifPresent(spareBytes -> keyed.add(new KeyedSigning(
                     network.dir().resolve("bench-key-cache"),
                     clients.getLast(),
-                    new Claimant(network.genesis(), member, key, KeyLog.REQUESTS),
+                    new Claimant(
+                            network.genesis(),
+                            member,
+                            key,
+                            PaymentSecret.of(network.epoch(), network.keys().memberClient(member)),
+                            KeyLog.REQUESTS),
                     signing,
                     transactionBytes,
                     spareBytes,

@@ -78,7 +78,7 @@ public final class Provisioner {
         AssetId asset = plan.asset().asset();
         Signer issuer = network.keys().account(plan.asset().issuer());
         settle(member -> {
-            List<Signer> signers = List.of(network.keys().memberClient(member), issuer);
+            List<Signer> signers = List.of(network.clientKey(member), issuer);
             var own = new ArrayList<Long>();
             LongStream.iterate(member, number -> number < plan.accounts(), number -> number + NetworkPlan.MEMBERS)
                     .forEach(own::add);

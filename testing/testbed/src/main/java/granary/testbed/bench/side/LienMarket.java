@@ -108,7 +108,7 @@ final class LienMarket {
         long issuer = FIRST_ACCOUNT - MEMBERS + member;
         return provisioner.sign(
                 Origins.ofMember(member),
-                List.of(network.keys().memberClient(member), keys.get(member)),
+                List.of(network.clientKey(member), keys.get(member)),
                 List.of(
                         new Operation.OpenAccount(issuer, NetworkPlan.DEMO_ASSET.asset(), keyringOf(member)),
                         new Operation.DefineAsset(asset, goods, issuer)));
@@ -118,7 +118,7 @@ final class LienMarket {
         int member = trader % MEMBERS;
         return provisioner.sign(
                 Origins.ofMember(member),
-                List.of(network.keys().memberClient(member), keys.get(DOLLARS.member()), keys.get(WHEAT.member())),
+                List.of(network.clientKey(member), keys.get(DOLLARS.member()), keys.get(WHEAT.member())),
                 List.of(
                         new Operation.OpenAccount(dollarsOf(trader), DOLLARS, keyringOf(trader)),
                         new Operation.Issue(DOLLARS, dollarsOf(trader), FUNDS),
@@ -133,7 +133,7 @@ final class LienMarket {
         Operation lien = new Operation.PlaceHold(grainOf(seller), bank, BUSHELS, bank, bank, Operation.PlaceHold.NEVER);
         Transaction transaction = provisioner.sign(
                 grainOf(seller),
-                List.of(keys.get(seller), network.keys().memberClient(seller % MEMBERS)),
+                List.of(keys.get(seller), network.clientKey(seller % MEMBERS)),
                 Collections.nCopies(LIENS_PER_PLACING, lien));
         placings[placing] = transaction.key();
         return transaction;

@@ -124,7 +124,7 @@ public final class LienTrades {
     /** The start is a state that nothing has changed since. */
     public Running start(RunClock clock, WholeStateReading start, Path out) throws IOException {
         var log = new SideLog(
-                out, ModelParameters.of(network.genesis()), 0, start.seal().timeMillis());
+                out, ModelParameters.of(network.epoch()), 0, start.seal().timeMillis());
         return new Running(
                 measured, warmUp.rows(), clock, Optional.of(new RecordedCalls(members, receiptChecker, clock, log)));
     }

@@ -34,7 +34,7 @@ final class SharedTraders {
                 market,
                 random,
                 IntStream.range(0, genesis.members().size())
-                        .mapToObj(network.keys()::memberClient)
+                        .mapToObj(network::clientKey)
                         .toList(),
                 LongStream.range(0, 5).mapToObj(network.keys()::account).toList(),
                 List.of());

@@ -71,7 +71,7 @@ public final class SideLoad {
         this.clock = clock;
         startMillis = start.seal().timeMillis();
         books = start.records(MemberBook.class).toList();
-        log = new SideLog(out, ModelParameters.of(network.genesis()), FOLLOWED_MEMBERS, startMillis);
+        log = new SideLog(out, ModelParameters.of(network.epoch()), FOLLOWED_MEMBERS, startMillis);
         calls = new RecordedCalls(members, receiptChecker, clock, log);
         floor = new SharedTraders(
                 network,

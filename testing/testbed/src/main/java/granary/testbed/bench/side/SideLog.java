@@ -46,6 +46,7 @@ public final class SideLog implements AutoCloseable {
         var setting = JsonNodeFactory.instance
                 .objectNode()
                 .put("start_time_ms", startMillis)
+                .put("founders", charter.founders())
                 .put("id_skew_ms", charter.idSkewMillis())
                 .put("followed_members", followedMembers);
         var keys = setting.putArray("member_keys");

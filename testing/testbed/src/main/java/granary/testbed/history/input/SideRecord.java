@@ -82,6 +82,7 @@ public final class SideRecord {
                 .map(key -> PublicKey.read(new LayoutReader(HexFormat.of().parseHex(key.asString()))))
                 .toList();
         charter = new ModelParameters(
+                json.required("founders").asInt(),
                 keys,
                 json.required("limits")
                         .valueStream()
