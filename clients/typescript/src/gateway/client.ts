@@ -178,7 +178,7 @@ export class GranaryClient {
     options?: CallOptions,
   ): Promise<Reading<Statement | undefined>> {
     const asked = BigInt(number);
-    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0) });
+    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: 'false' });
     if (period.toMillis !== undefined) query.set('to', instant(period.toMillis));
     const believe = (reply: Reply) => statementIn(this.genesis, asked, period, reply);
     return this.#read(
@@ -211,7 +211,7 @@ export class GranaryClient {
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${floor}`;
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false&floor=${floor}`;
     const read = await within(options, (deadline) => this.#ask({ about, path, believe }, deadline));
     // A later entry can prove the transaction's entries beside an account that was read before them.
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));

@@ -45,10 +45,18 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         routes.get("/v1/members/{member}/feed", admission.admit(RequestClass.STREAMING, this::stream, "cursor"));
         routes.get(
                 "/v1/accounts/{number}/statement",
-                admission.admit(RequestClass.STATEMENTS, this::statement, "from", "to", "format", "floor", "wait"));
+                admission.admit(
+                        RequestClass.STATEMENTS,
+                        this::statement,
+                        "from",
+                        "to",
+                        "format",
+                        "floor",
+                        "wait",
+                        ApiCall.HANDOVERS));
         routes.get(
                 "/v1/accounts/{number}/receipts/{sequence}",
-                admission.admit(RequestClass.STATEMENTS, this::receipt, "floor", "wait"));
+                admission.admit(RequestClass.STATEMENTS, this::receipt, "floor", "wait", ApiCall.HANDOVERS));
     }
 
     private void entries(ApiCall call) throws InterruptedException {
@@ -136,10 +144,10 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         }
         var file = new StatementFile(statement);
         if (format.equals("csv")) {
-            call.stream("text/csv; charset=utf-8", out -> file.writeCsv(services.epoch(), out));
+            call.stream("text/csv; charset=utf-8", out -> file.writeCsv(call.carriedUpTo(services.epoch()), out));
         } else {
             call.share().hold(MemoryCosts.ENTRY_BYTES * statement.entries().size());
-            call.stream("application/json", out -> file.writeJson(services.epoch(), out));
+            call.stream("application/json", out -> file.writeJson(call.carriedUpTo(services.epoch()), out));
         }
     }
 
@@ -169,7 +177,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         services.reads().shown(file.height());
         call.context()
                 .contentType("application/json")
-                .result(file.toJson(services.epoch()).getBytes(StandardCharsets.UTF_8));
+                .result(file.toJson(call.carriedUpTo(services.epoch())).getBytes(StandardCharsets.UTF_8));
     }
 
     /**

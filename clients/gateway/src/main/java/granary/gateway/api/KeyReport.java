@@ -80,6 +80,7 @@ record KeyReport(GatewayServices services, ApiCall call) {
                 yield outcome.key().isEmpty()
                         ? KeyJson.brief(outcome)
                         : OutcomeJson.withReceipt(
+                                call,
                                 proofOf(outcome, proofs).answer(),
                                 proofOf(outcome, proofs).transaction(),
                                 services.epoch());

@@ -37,8 +37,8 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
-        routes.get("/v1/keys/<key>", admission.admit(RequestClass.READING, this::status, "wait"));
-        routes.delete("/v1/keys/<key>", admission.admit(RequestClass.SIGNING, this::cancel, "wait"));
+        routes.get("/v1/keys/<key>", admission.admit(RequestClass.READING, this::status, "wait", ApiCall.HANDOVERS));
+        routes.delete("/v1/keys/<key>", admission.admit(RequestClass.SIGNING, this::cancel, "wait", ApiCall.HANDOVERS));
     }
 
     private void status(ApiCall call) throws InterruptedException, TimeoutException {

@@ -47,10 +47,10 @@ final class OutcomeJson {
         return json;
     }
 
-    static ObjectNode withReceipt(Answer answer, Optional<Transaction> transaction, Epoch epoch) {
+    static ObjectNode withReceipt(ApiCall call, Answer answer, Optional<Transaction> transaction, Epoch epoch) {
         ObjectNode json = proven(answer, transaction);
         if (answer instanceof Answer.Saved saved && transaction.isPresent()) {
-            json.set("receipt", new ReceiptFile(transaction.get(), saved.proof()).toTree(epoch));
+            json.set("receipt", new ReceiptFile(transaction.get(), saved.proof()).toTree(call.carriedUpTo(epoch)));
             if (answer instanceof Answer.Settled) {
                 putOpenedAccounts(json, transaction.get());
             }
@@ -60,7 +60,7 @@ final class OutcomeJson {
 
     /** Answers a request that has sent this transaction. */
     static void report(ApiCall call, Answer answer, Optional<Transaction> transaction, Epoch epoch) {
-        ObjectNode json = withReceipt(answer, transaction, epoch);
+        ObjectNode json = withReceipt(call, answer, transaction, epoch);
         switch (answer) {
             case Answer.Settled _ -> call.answer(json);
             case Answer.Unknown(TransactionKey key) -> {

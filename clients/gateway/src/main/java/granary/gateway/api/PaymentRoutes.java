@@ -47,11 +47,12 @@ public final class PaymentRoutes implements RouteGroup {
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
-        routes.post("/v1/transfers", admission.admit(RequestClass.SIGNING, this::transfer, "wait"));
+        routes.post("/v1/transfers", admission.admit(RequestClass.SIGNING, this::transfer, "wait", ApiCall.HANDOVERS));
         routes.post(
                 "/v1/transfers/bulk",
                 admission.admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, this::bulk, "wait", "proofs"));
-        routes.post("/v1/operations", admission.admit(RequestClass.SIGNING, this::operations, "wait"));
+        routes.post(
+                "/v1/operations", admission.admit(RequestClass.SIGNING, this::operations, "wait", ApiCall.HANDOVERS));
     }
 
     private void transfer(ApiCall call) throws InterruptedException, TimeoutException {

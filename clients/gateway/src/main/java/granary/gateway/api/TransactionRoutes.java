@@ -25,7 +25,8 @@ import java.util.concurrent.CompletableFuture;
 public record TransactionRoutes(GatewayServices services) implements RouteGroup {
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
-        routes.post("/v1/transactions", admission.admit(RequestClass.CARRYING, this::submit, "wait"));
+        routes.post(
+                "/v1/transactions", admission.admit(RequestClass.CARRYING, this::submit, "wait", ApiCall.HANDOVERS));
         routes.get(
                 "/v1/transactions/{origin}/{id}/{bodyHash}",
                 admission.admit(RequestClass.READING, this::outcome, "floor", "wait"));

@@ -4,6 +4,7 @@ import granary.backoffice.iso20022.XmlDocument;
 import granary.client.answer.Answer;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
@@ -30,6 +31,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One admitted HTTP request and its response. Any mistake in the request throws a {@link ProblemException}. */
 public final class ApiCall {
+    /** The query parameter that says whether a receipt or a statement carries the handovers that lead to it from genesis. */
+    public static final String HANDOVERS = "handovers";
+
     private static final int USUAL_WAIT_SECONDS = 30;
     private static final int MAX_WAIT_SECONDS = 120;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
@@ -191,6 +195,20 @@ public final class ApiCall {
 
     public long pathNumber(String name) {
         return number(name, path(name));
+    }
+
+    /** Returns the epoch up to which the answer's files carry handovers: the present one, or the first, which needs none. */
+    public Epoch carriedUpTo(Epoch present) {
+        return wantsHandovers(query, notes.requestClass().orElseThrow()) ? present : present.genesis();
+    }
+
+    static boolean wantsHandovers(Fields query, RequestClass requestClass) {
+        return switch (query.getValue(HANDOVERS)) {
+            case null -> requestClass.usuallyCarriesHandovers();
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw Problem.BAD_REQUEST.because("'" + HANDOVERS + "' must be true or false");
+        };
     }
 
     /** Returns the lowest height that the caller will accept. */

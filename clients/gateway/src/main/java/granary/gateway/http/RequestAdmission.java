@@ -59,7 +59,7 @@ public final class RequestAdmission {
         void serve(ApiCall call) throws IOException, InterruptedException, TimeoutException;
     }
 
-    /** @param handoverChars gives the length of the handovers that every receipt and draft now carries */
+    /** @param handoverChars gives the length of the handovers in an answer that carries them all */
     public RequestAdmission(
             Authenticator authenticator,
             OriginPolicy browsers,
@@ -101,6 +101,8 @@ public final class RequestAdmission {
                 context.header("Allow", "GET");
                 throw Problem.WRONG_METHOD.because("a stream never ends, so it takes only GET");
             }
+            int carried =
+                    ApiCall.wantsHandovers(HeaderRules.queryOf(context), requestClass) ? handoverChars.getAsInt() : 0;
             ApiCaller caller = notes.caller();
             EndPoint connection = connectionOf(context);
             Supplier<Duration> patience =
@@ -110,7 +112,6 @@ public final class RequestAdmission {
                 throw Problem.BUSY.because(
                         "this caller has its share of the " + requestClass.atOnce + " served at once");
             }
-            int carried = handoverChars.getAsInt();
             long beganNanos = System.nanoTime();
             try (var share = new RequestShare(
                     caller.name(), memory, requestClass.baseBytes + MemoryCosts.ofHandovers(carried), owners)) {

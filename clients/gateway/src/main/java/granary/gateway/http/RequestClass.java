@@ -45,6 +45,17 @@ public enum RequestClass {
         this.baseBytes = baseBytes;
     }
 
+    /**
+     * Whether its answers have the handovers, unless the caller says otherwise. They grow with each epoch, so only answers that are
+     * files in themselves do, and no outcome of a payment.
+     */
+    boolean usuallyCarriesHandovers() {
+        return switch (this) {
+            case STATEMENTS, DRAFTING, SIGNING_DRAFTS, WATCHING, LISTING -> true;
+            case PUBLIC, READING, MONITORING, STREAMING, CARRYING, ROUTING, SIGNING, SMALL_BULK, BULK, FILES -> false;
+        };
+    }
+
     /** A draft comes back with the handovers that it was given. */
     int maxBodyBytesWith(int handoverChars) {
         return maxBodyBytes + (this == DRAFTING || this == SIGNING_DRAFTS ? handoverChars : 0);

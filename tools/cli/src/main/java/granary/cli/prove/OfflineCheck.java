@@ -9,6 +9,7 @@ import granary.client.file.ProofFile;
 import granary.client.trade.SafeText;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.GenesisFile;
+import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
@@ -31,6 +32,9 @@ final class OfflineCheck {
     private static final String HISTORIC =
             "\nIts epoch has ended, and whoever has kept that epoch's keys could forge such a file. If you doubt it, ask the ledger for the same proof again.";
 
+    private static final String NO_HANDOVERS =
+            "\nA gateway leaves the handovers out of a payment's answer. Give its /v1/handovers with --handovers, or ask it again with ?handovers=true.";
+
     @Parameters(paramLabel = "FILE", description = "The file to check.")
     Path file;
 
@@ -41,7 +45,7 @@ final class OfflineCheck {
             names = "--handovers",
             paramLabel = "FILE",
             description =
-                    "The newest handovers, from a gateway's /v1/handovers. They show whether the file's signers have retired. The file 'directory' beside genesis is always read.")
+                    "The newest handovers, from a gateway's /v1/handovers. They prove a file that carries none, and show whether its signers have retired. The file 'directory' beside genesis is always read.")
     @Nullable
     Path handoversFile;
 
@@ -83,7 +87,10 @@ final class OfflineCheck {
                 String reason = SafeText.of(quoting);
                 shown.put("valid", false);
                 shown.put("reason", reason);
-                common.print(shown, "NOT genuine: " + reason + ".");
+                boolean lacksHandovers = quoting.equals(Fault.UNKNOWN_EPOCH.explanation());
+                common.print(
+                        shown,
+                        lacksHandovers ? "NOT proven: " + reason + "." + NO_HANDOVERS : "NOT genuine: " + reason + ".");
                 yield ExitCode.REFUSED;
             }
         };
