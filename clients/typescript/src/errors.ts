@@ -73,6 +73,11 @@ export class NoAnswerError extends GranaryError {
   }
 }
 
+/** A verified handover has activated a version of the protocol that this release lacks. Asking again cannot help. */
+export class ReleaseTooOldError extends GranaryError {
+  override name = 'ReleaseTooOldError';
+}
+
 export function wellFormed(condition: boolean, complaint: string): asserts condition {
   if (!condition) throw new MalformedError(complaint);
 }

@@ -11,6 +11,7 @@ export {
   NoAnswerError,
   type Problem,
   ProofError,
+  ReleaseTooOldError,
 } from './errors.ts';
 export { type FileKind, fileKindOf } from './files/file-kind.ts';
 export { type PaymentFile, verifyPaymentFile, writePaymentFile } from './files/payment-file.ts';

@@ -30,7 +30,7 @@ export type Answer =
   | { readonly status: 'invalid'; readonly key: TransactionKey; readonly cause: ProofError }
   /**
    * It may have run, or may yet. Submit the same transaction again, never a new one. The cause is a NoAnswerError, a
-   * GatewayLiedError, or whatever the floor's store threw.
+   * GatewayLiedError, a ReleaseTooOldError, or whatever the floor's store threw.
    */
   | { readonly status: 'unknown'; readonly key: TransactionKey; readonly cause: Error };
 

@@ -14,11 +14,13 @@ export function askAcrossEpochs<T>(
   deadline: AbortSignal,
 ): Promise<T> {
   const believe = async (reply: Reply) => {
+    genesis.epoch.requireKnownVersion();
     try {
       return await question.believe(reply);
     } catch (error) {
       if (!(error instanceof ProofError && (error.fault === 'unknown-epoch' || hasAbsence(reply)))) throw error;
       await fetchHandovers(link, genesis, deadline);
+      genesis.epoch.requireKnownVersion();
       return question.believe(reply);
     }
   };

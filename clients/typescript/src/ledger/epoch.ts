@@ -2,7 +2,7 @@ import { fromHex, type Hex, toHex } from '../codec/bytes.ts';
 import { count, decode, encode, hash, i32, type Layout, struct, u8, type ValueOf } from '../codec/layout.ts';
 import { hashOf, ZERO_HASH } from '../crypto/hash.ts';
 import { type Committee, checkQuorum } from '../crypto/quorum.ts';
-import { holds, ProofError } from '../errors.ts';
+import { holds, ProofError, ReleaseTooOldError } from '../errors.ts';
 import {
   BlockHeader,
   BlockInRound,
@@ -31,6 +31,8 @@ const STATEMENT_KINDS = {
 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
+
+const NEWEST_PROTOCOL_VERSION = 2;
 
 /** Stands where a charter has no key. */
 const NO_KEY = ZERO_HASH;
@@ -82,6 +84,14 @@ export class Epoch {
       epoch: this.number,
       statement,
     });
+  }
+
+  /** This release can check the handovers of a later version, but cannot tell what its proofs mean. */
+  requireKnownVersion(): void {
+    if (this.#terms.version <= NEWEST_PROTOCOL_VERSION) return;
+    throw new ReleaseTooOldError(
+      `this release is too old: epoch ${this.number} runs version ${this.#terms.version} of the protocol, and it has none after version ${NEWEST_PROTOCOL_VERSION}`,
+    );
   }
 
   get numbering(): AccountNumbering {

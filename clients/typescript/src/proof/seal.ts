@@ -69,6 +69,7 @@ export function checkSeal(genesis: Genesis, seal: Seal, trail?: Trail): void {
   const { attestation, executors, vote, orderers } = seal;
   holds(hashOf('state', StateSummary, seal.state) === attestation.stateRoot, 'bad-proof');
   const epoch = genesis.epochAt(epochOf(seal));
+  epoch.requireKnownVersion();
   const isAfterStart = epoch.number === 0 || precedes(epoch.opening, attestation);
   const isBeforeEnd = epoch === genesis.epoch || precedes(attestation, genesis.epochAt(epoch.number + 1).opening);
   holds(isAfterStart && isBeforeEnd, 'wrong-epoch');

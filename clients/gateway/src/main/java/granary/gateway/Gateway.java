@@ -104,6 +104,10 @@ public final class Gateway implements AutoCloseable {
                 .keptIn(config.directory())
                 .withContacts(config.contacts());
         var client = GranaryClient.connect(runtime, directory, credentials.member(), credentials.clientKey());
+        var _ = client.ended().exceptionally(failure -> {
+            closed.completeExceptionally(failure);
+            return null;
+        });
         keys = new KeyLogs(config.keyCache(), keyLedger.apply(client), credentials.claimant());
         var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
         var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
@@ -174,7 +178,7 @@ public final class Gateway implements AutoCloseable {
         return server.port();
     }
 
-    /** Blocks until the gateway is closed. */
+    /** Blocks until the gateway is closed. Throws if its client has {@linkplain GranaryClient#ended stopped} by itself. */
     public void awaitEnd() {
         closed.join();
     }

@@ -12,6 +12,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.membership.Directory;
 import granary.protocol.register.Asset;
@@ -102,6 +103,7 @@ public final class GranaryClient implements AutoCloseable {
     public static GranaryClient connect(
             ClientRuntime runtime, DirectorySource source, int member, Signer clientKey, Predicate<NodeId> dialed) {
         Verifier verifier = source.directory().verifier();
+        ProtocolVersions.require(verifier.epoch());
         var newest = new AtomicReference<>(verifier);
         var client = new GranaryClient(
                 runtime.host(
@@ -313,7 +315,17 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Says why calls may go unanswered, if the client knows of a cause that waiting will not remove. */
     public Optional<String> obstacle() {
-        return hosted.otherReleases().explanation().or(() -> clockDoubt);
+        return ProtocolVersions.obstacleIn(directory().epoch())
+                .or(hosted.otherReleases()::explanation)
+                .or(() -> clockDoubt);
+    }
+
+    /**
+     * Completes when the client has stopped, after which no call is answered. If that was not by {@link #close}, it fails: with a
+     * {@link granary.protocol.genesis.ReleaseTooOldException} if a charter has activated a version that this release lacks.
+     */
+    public CompletableFuture<Void> ended() {
+        return hosted.ended().whenCompleteAsync((_, _) -> {}, Thread::startVirtualThread);
     }
 
     /** Returns the client's metrics, such as bytes sent, retries and faults caught in peers. */

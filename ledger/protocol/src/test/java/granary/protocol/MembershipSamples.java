@@ -37,6 +37,7 @@ final class MembershipSamples {
             KEY.publicKey(),
             1,
             2,
+            3,
             Role.LEAVER,
             true,
             List.of(MembershipStatus.KnownAmendment.of(AMENDMENT, true)),

@@ -5,6 +5,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.ReleaseTooOldException;
 import granary.protocol.membership.ClientMembership;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.Roster;
@@ -125,6 +126,9 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
             links.close();
             if (failure == null) {
                 ended.complete(null);
+            } else if (failure instanceof ReleaseTooOldException) {
+                LOG.error("a client stops, because {}", failure.getMessage());
+                ended.completeExceptionally(failure);
             } else {
                 LOG.error(
                         "a client stops, because it can no longer trust its own state. Keep this log for a report, and restart the program",

@@ -2,6 +2,8 @@ package granary.runtime;
 
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.genesis.ReleaseTooOldException;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -25,7 +27,7 @@ public final class NodeProcess {
     public static final int BROKEN = 70;
 
     /**
-     * The exit code of a process that cannot read its data. Starting it again cannot help, so the systemd units do not
+     * The exit code of a process that cannot read its data, or lacks the ledger's version of the protocol. Starting it again cannot help, so the systemd units do not
      * restart it.
      */
     public static final int UNREADABLE_DATA = 65;
@@ -53,6 +55,7 @@ public final class NodeProcess {
         NodeId self = identity.self();
         NodeHost host;
         try {
+            ProtocolVersions.require(directory.directory().epoch());
             host = NodeHost.start(
                     identity,
                     directory,
@@ -62,7 +65,7 @@ public final class NodeProcess {
                     DataFolder::open,
                     factory,
                     cause -> stopAtOnce(self, cause));
-        } catch (UnreadableDataException e) {
+        } catch (UnreadableDataException | ReleaseTooOldException e) {
             stopAtOnce(self, e);
             return;
         }
@@ -93,8 +96,11 @@ public final class NodeProcess {
     /** A node that cannot trust its own state must sign nothing more, and the other nodes tolerate a crash. */
     private static void stopAtOnce(NodeId self, Throwable cause) {
         boolean unreadable = cause instanceof UnreadableDataException;
+        boolean tooOld = cause instanceof ReleaseTooOldException;
         try {
-            if (unreadable) {
+            if (tooOld) {
+                LOG.error("{} stops, because {}. Its data is kept", self, cause.getMessage());
+            } else if (unreadable) {
                 LOG.error("where {} met data that it cannot read", self, cause);
                 LOG.error(
                         "{} stops, because this release cannot read its data: {}. No checksum has failed, and the data is"
@@ -109,7 +115,7 @@ public final class NodeProcess {
                         cause);
             }
         } finally {
-            Runtime.getRuntime().halt(unreadable ? UNREADABLE_DATA : BROKEN);
+            Runtime.getRuntime().halt(unreadable || tooOld ? UNREADABLE_DATA : BROKEN);
         }
     }
 }

@@ -181,6 +181,11 @@ public final class OperatorClient implements AutoCloseable {
             });
         }
 
+        @Override
+        public boolean runsUnderAnyVersion() {
+            return true;
+        }
+
         void ask(long request, PendingRequest pending) {
             open.put(request, pending);
             send(pending);

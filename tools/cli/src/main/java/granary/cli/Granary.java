@@ -39,6 +39,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.OtherProtocolException;
+import granary.protocol.genesis.ReleaseTooOldException;
 import granary.protocol.port.DiskDamagedException;
 import granary.runtime.NodeProcess;
 import granary.runtime.SetupException;
@@ -266,11 +267,15 @@ public final class Granary extends BaseCommand {
 
     /** Reports a foreseen error in one sentence. Any other gets a stack trace, and its outcome counts as unknown. */
     private static int failed(Exception problem, CommandLine command, ParseResult parsed) {
+        if (problem.getCause() instanceof ReleaseTooOldException tooOld) {
+            return failed(tooOld, command, parsed);
+        }
         // An old journal reads some of its files only when it needs them, and an earlier try may have paid.
         boolean ofDisk = problem instanceof DiskDamagedException;
         if (!(ofDisk
                 || problem instanceof SetupException
                 || problem instanceof MalformedException
+                || problem instanceof ReleaseTooOldException
                 || problem instanceof TradeException
                 || problem instanceof SignerUnavailableException)) {
             problem.printStackTrace(command.getErr());
@@ -287,6 +292,9 @@ public final class Granary extends BaseCommand {
         if (unanswered) {
             shown.put("reason", "signer-unavailable");
         }
+        if (problem instanceof ReleaseTooOldException) {
+            shown.put("reason", "release-too-old");
+        }
         if (problem instanceof TradeException objection) {
             shown.put("reason", objection.reason().toString());
             unanswered = objection.reason() == TradeException.Reason.UNANSWERED;
@@ -294,9 +302,9 @@ public final class Granary extends BaseCommand {
         CommonOptions.of(command.getCommandSpec())
                 .filter(CommonOptions::json)
                 .ifPresent(common -> common.print(shown, ""));
-        if (problem instanceof OtherProtocolException
-                && command.getCommandName().equals("run")) {
-            // A node's and a gateway's units do not start again after this code.
+        if ((problem instanceof OtherProtocolException || problem instanceof ReleaseTooOldException)
+                && Set.of("run", "follow").contains(command.getCommandName())) {
+            // The units of these services do not start again after this code.
             return NodeProcess.UNREADABLE_DATA;
         }
         return truthful(unanswered || ofDisk ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT, command.getCommandSpec());

@@ -85,7 +85,11 @@ public final class LocalAmendment {
 
     /** Returns once the new epoch has begun, or else with the reason for which the nodes would refuse the charter, having changed nothing. */
     public Optional<AmendmentRefusal> enact(
-            Set<NodeId> replaced, Set<NodeId> expelled, OptionalInt capacity, LocalMemberChange members)
+            Set<NodeId> replaced,
+            Set<NodeId> expelled,
+            OptionalInt capacity,
+            LocalMemberChange members,
+            OptionalInt version)
             throws TimeoutException {
         if (network.isTrial()) {
             throw new SetupException("a trial's nodes are on other machines, so it cannot be amended from here");
@@ -118,7 +122,7 @@ public final class LocalAmendment {
             }
             var draft = AmendmentDraft.of(
                     roster.directory().verifier(),
-                    TermsChange.of(seats, capacity, participants),
+                    TermsChange.of(seats, capacity, participants, version),
                     List.copyOf(seeds.keySet()),
                     roster.directory().overtakingDeadline(deadlineMillis));
             Optional<AmendmentRefusal> refusal = draft.refusal(System.currentTimeMillis())

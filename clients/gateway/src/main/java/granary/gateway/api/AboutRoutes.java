@@ -13,11 +13,13 @@ import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
 import granary.gateway.keys.KeyReadiness;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Seal;
 import granary.runtime.metrics.Exposition;
 import granary.runtime.metrics.ProcessMetrics;
+import granary.runtime.monitor.Release;
 import io.javalin.config.RoutesConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,7 +106,10 @@ public record AboutRoutes(
         ObjectNode json = Json.object()
                 .put("network", services.genesis().network().toString())
                 .put("height", seal.height())
-                .put("time", Json.time(seal.timeMillis()));
+                .put("time", Json.time(seal.timeMillis()))
+                .put("version", Release.VERSION)
+                .put("protocol_version", services.epoch().version())
+                .put("newest_protocol_version", ProtocolVersions.newest());
         json.putObject("keys")
                 .put("ready", progress.ready())
                 .put("awaits_upgrade", progress.awaitsUpgrade())

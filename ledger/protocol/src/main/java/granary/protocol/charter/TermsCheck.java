@@ -7,6 +7,7 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Terms;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,8 +44,7 @@ public final class TermsCheck {
                 .or(check::keys)
                 .or(check::layers)
                 .or(check::version)
-                .or(check::parameters)
-                .or(check::support);
+                .or(check::parameters);
     }
 
     private Optional<AmendmentRefusal> members() {
@@ -191,17 +191,14 @@ public final class TermsCheck {
                 : Reason.BAD_VERSION.because("a charter that raises the version may change no seat");
     }
 
+    /** A node that lacks the version cannot judge its parameters. It keeps the amendment as its peers do, and is never ready. */
     private Optional<AmendmentRefusal> parameters() {
-        if (next.version() == Epoch.PROTOCOL_VERSION && next.extension().length() > 0) {
+        if (!ProtocolVersions.runs(next.version())) {
+            return Optional.empty();
+        }
+        if (next.extension().length() > 0) {
             return Reason.BAD_PARAMETERS.because("it has parameters that version " + next.version() + " does not know");
         }
         return next.capacity().misfit(next.members().size(), next.storage()).flatMap(Reason.BAD_PARAMETERS::because);
-    }
-
-    private Optional<AmendmentRefusal> support() {
-        if (next.version() != Epoch.PROTOCOL_VERSION) {
-            return Reason.UNSUPPORTED.because("this release cannot run version " + next.version());
-        }
-        return Optional.empty();
     }
 }

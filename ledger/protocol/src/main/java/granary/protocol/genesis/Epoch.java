@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** The network as it is during one epoch: what genesis fixed for ever, and that epoch's members, nodes and capacity. */
 public abstract class Epoch {
-    /** This is in every network's hash and in all signed bytes, so it is frozen: another would be another ledger. */
+    /** The version of every first epoch. It is in the network's hash, so it is frozen, and only a charter brings a later one. */
     public static final int PROTOCOL_VERSION = 2;
 
     public static final long FIRST_EPOCH = 0;

@@ -35,6 +35,7 @@ public record Terms(
     public static final int MAX_OBSERVERS = 255;
 
     public Terms {
+        MalformedException.require(version >>> Byte.SIZE == 0, "a version of the protocol is a number from 0 to 255");
         MalformedException.require(
                 observers.size() <= MAX_OBSERVERS, "a charter has at most " + MAX_OBSERVERS + " observers");
         members = List.copyOf(members);

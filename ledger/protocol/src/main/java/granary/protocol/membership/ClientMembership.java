@@ -5,6 +5,7 @@ import granary.protocol.chain.Decision;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.MembershipMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
@@ -21,6 +22,7 @@ public final class ClientMembership extends MembershipMachine {
             Host host, DirectoryHost store, PublicKey clientKey, Function<Host, ? extends Machine> factory) {
         super(host, store, Roster.ofClient(store.found(), clientKey));
         client = factory.apply(host.with(this));
+        requireVersionOf(epoch());
     }
 
     /** Takes a directory that another client of this process has verified, if it is of this network and of a later epoch. */
@@ -53,7 +55,14 @@ public final class ClientMembership extends MembershipMachine {
 
     @Override
     void enterInner(Epoch epoch) {
+        requireVersionOf(epoch);
         client.enter(epoch);
+    }
+
+    private void requireVersionOf(Epoch epoch) {
+        if (!client.runsUnderAnyVersion()) {
+            ProtocolVersions.require(epoch);
+        }
     }
 
     @Override

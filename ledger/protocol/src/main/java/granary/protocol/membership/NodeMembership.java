@@ -15,6 +15,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.MembershipMessage.Amend;
@@ -28,7 +29,6 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
-import granary.protocol.port.UnreadableDataException;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +122,7 @@ public final class NodeMembership extends MembershipMachine {
                 identity.signer().publicKey(),
                 epoch().number(),
                 epoch().version(),
+                ProtocolVersions.newest(),
                 role(),
                 holdsAll,
                 known,
@@ -219,11 +220,7 @@ public final class NodeMembership extends MembershipMachine {
 
     private static NodeIdentity as(NodeIdentity node, Verifier verifier) {
         Epoch epoch = verifier.epoch();
-        if (epoch.version() != Epoch.PROTOCOL_VERSION) {
-            throw new UnreadableDataException(
-                    "epoch %d runs version %d of the protocol, and needs a release that has it"
-                            .formatted(epoch.number(), epoch.version()));
-        }
+        ProtocolVersions.require(epoch);
         return node.in(verifier, Role.of(node.signer().publicKey(), node.self(), epoch));
     }
 
@@ -270,7 +267,8 @@ public final class NodeMembership extends MembershipMachine {
         if (charter.terms().seat(identity.self()).key().equals(key)) {
             obstacle = directory().addressOf(key).isEmpty()
                     ? "it has not signed an address"
-                    : layer.obstacleTo(charter)
+                    : lackOf(charter.terms().version())
+                            .or(() -> layer.obstacleTo(charter))
                             .or(() -> tally.missingLinks(roster(), host.network()))
                             .orElse("");
             if (obstacle.isEmpty()) {
@@ -278,6 +276,12 @@ public final class NodeMembership extends MembershipMachine {
             }
         }
         tally.review(identity.self(), notices, roster());
+    }
+
+    private static Optional<String> lackOf(int version) {
+        return ProtocolVersions.runs(version)
+                ? Optional.empty()
+                : Optional.of("its release lacks version " + version + " of the protocol");
     }
 
     private List<NodeId> awaited() {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * What a node reports of its place in the network, and of the next change.
  *
  * @param version that of the protocol's rules in its epoch
+ * @param newestVersion the last that its release can run
  * @param amendments those that it remembers, with the pending one first
  * @param awaited the seats of the pending charter whose ready signatures it lacks
  * @param obstacle why it has not itself signed ready for the pending charter, or empty
@@ -25,6 +26,7 @@ public record MembershipStatus(
         PublicKey key,
         long epoch,
         int version,
+        int newestVersion,
         Role role,
         boolean complete,
         List<KnownAmendment> amendments,
@@ -60,6 +62,7 @@ public record MembershipStatus(
                 PublicKey.read(in),
                 in.i64(),
                 in.u8(),
+                in.u8(),
                 roleNamed(in.text()),
                 in.flag(),
                 in.each(in.u16(), KnownAmendment::read),
@@ -69,7 +72,12 @@ public record MembershipStatus(
 
     @Override
     public void write(LayoutWriter out) {
-        out.put(key).i64(epoch).u8(version).text(role.toString()).flag(complete);
+        out.put(key)
+                .i64(epoch)
+                .u8(version)
+                .u8(newestVersion)
+                .text(role.toString())
+                .flag(complete);
         out.u16(amendments.size()).each(amendments).u16(awaited.size());
         awaited.forEach(seat -> out.text(seat.toString()));
         out.text(obstacle);

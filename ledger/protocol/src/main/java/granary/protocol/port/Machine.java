@@ -24,4 +24,9 @@ public interface Machine {
      * method instead.
      */
     default void enter(Epoch epoch) {}
+
+    /** Whether a client's machine may go on under a version that this release lacks, since it applies none of the protocol's rules. */
+    default boolean runsUnderAnyVersion() {
+        return false;
+    }
 }

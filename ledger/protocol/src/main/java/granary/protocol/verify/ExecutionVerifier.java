@@ -6,6 +6,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.SignatureScheme;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Absence;
 import granary.protocol.state.Attestation;
@@ -75,7 +76,10 @@ public final class ExecutionVerifier {
         return isHistoric(seal) ? new Rejected<>(Fault.WRONG_EPOCH) : seal(seal);
     }
 
-    /** Checks a seal of any known epoch. One of an ended epoch is historic. */
+    /**
+     * Checks a seal of any known epoch. One of an ended epoch is historic. It throws if this release lacks that epoch's version,
+     * since no verdict would be right. Only the reader of a file meets that: nodes and clients enter no such epoch.
+     */
     public Verdict<Seal> seal(Seal seal) {
         if (!seal.state().root().equals(seal.attestation().stateRoot())) {
             return new Rejected<>(Fault.BAD_PROOF);
@@ -83,6 +87,7 @@ public final class ExecutionVerifier {
         if (!epoch.knows(seal.epoch())) {
             return new Rejected<>(Fault.UNKNOWN_EPOCH);
         }
+        ProtocolVersions.require(epoch.at(seal.epoch()));
         if (!epoch.isWithin(seal.epoch(), seal.height(), seal.timeMillis())) {
             return new Rejected<>(Fault.WRONG_EPOCH);
         }

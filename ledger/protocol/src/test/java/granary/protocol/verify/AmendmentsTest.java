@@ -108,8 +108,9 @@ class AmendmentsTest {
     }
 
     @Test
-    void whatThisReleaseCannotDoIsRefused() {
-        assertThat(refusal(TERMS.withVersion(3))).startsWith("unsupported: this release cannot");
+    void aNodeTakesAnAmendmentToTheNextVersionThoughItLacksThat() {
+        assertThat(refusal(TERMS.withVersion(3))).isEmpty();
+        assertThat(refusal(TERMS.withVersion(1))).startsWith("bad-version");
     }
 
     @Test

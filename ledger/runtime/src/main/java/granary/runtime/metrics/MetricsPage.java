@@ -87,6 +87,8 @@ final class MetricsPage {
         page.gauge("granary_epoch", "The epoch that it is in.").sample(status.epoch());
         page.gauge("granary_protocol_version", "The version of the protocol's rules in its epoch.")
                 .sample(status.version());
+        page.gauge("granary_newest_protocol_version", "The last version of the protocol that its release can run.")
+                .sample(status.newestVersion());
         page.gauge("granary_key_info", "Its public key, and the release that it runs.")
                 .sample(1, "key", status.key().toString(), "release", Release.VERSION);
         page.gauge("granary_role", "1 for the role that its key has.");

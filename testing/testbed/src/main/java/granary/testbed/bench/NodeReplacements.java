@@ -70,7 +70,7 @@ final class NodeReplacements {
         try {
             var amendment = new LocalAmendment(benchNetwork.network(), this::start, TIMEOUT, progress);
             amendment
-                    .enact(nodes, Set.of(), OptionalInt.empty(), LocalMemberChange.NONE)
+                    .enact(nodes, Set.of(), OptionalInt.empty(), LocalMemberChange.NONE, OptionalInt.empty())
                     .ifPresent(refusal -> {
                         throw new SetupException(refusal.toString());
                     });

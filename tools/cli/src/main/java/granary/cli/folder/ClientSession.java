@@ -12,6 +12,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
@@ -126,7 +127,7 @@ public final class ClientSession implements AutoCloseable {
         Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
         floorIsPresent = floorIsPresent || raiseFloorToPresent(timeout);
         Optional<T> answer = floorIsPresent ? askOnce(timeLeft.get(), query) : Optional.empty();
-        answer.ifPresent(_ -> remember(highestSeen()));
+        answer.ifPresentOrElse(_ -> remember(highestSeen()), this::requireCurrentRelease);
         return answer;
     }
 
@@ -137,6 +138,11 @@ public final class ClientSession implements AutoCloseable {
                         TradeException.Reason.UNANSWERED,
                         "no executor proved a fresh answer in time. "
                                 + obstacle().orElseGet(() -> advice(ledger))));
+    }
+
+    /** Throws if a client has stopped for lack of the ledger's version of the protocol, so that nobody waits for it. */
+    public synchronized void requireCurrentRelease() {
+        clients().forEach(client -> ProtocolVersions.require(client.directory().epoch()));
     }
 
     private synchronized Optional<String> obstacle() {
@@ -183,6 +189,7 @@ public final class ClientSession implements AutoCloseable {
                 var _ = keys.view(PaymentKeys.within(BETWEEN_PROGRESS_LINES));
                 return keys;
             } catch (TradeException e) {
+                requireCurrentRelease();
                 KeyProgress now = keys.progress();
                 if (now.awaitsUpgrade()) {
                     throw e;

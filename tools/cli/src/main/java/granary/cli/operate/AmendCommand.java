@@ -38,7 +38,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "amend",
         description =
-                "Change the running local network's nodes, members or capacity, by one charter. Members on separate machines use 'charter'.")
+                "Change the running local network's nodes, members, capacity or protocol, by one charter. Members on separate machines use 'charter'.")
 public final class AmendCommand extends BaseCommand implements Callable<Integer> {
     private static final Pattern RANGE = Pattern.compile("(.*)-(\\d{1,3})");
 
@@ -89,6 +89,14 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     Set<String> removed = new TreeSet<>();
 
     @Option(
+            names = "--protocol-version",
+            paramLabel = "N",
+            description =
+                    "Activate the next version of the protocol. The charter waits until every node's release has it.")
+    @Nullable
+    Integer protocolVersion;
+
+    @Option(
             names = "--recover",
             description =
                     "Begin the epoch without the orderers, after too many have lost their data or ordering has forked. Only seats of ordering can change with it.")
@@ -117,10 +125,11 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
         if (newSeats.isEmpty()
                 && vacated.isEmpty()
                 && capacity == null
+                && protocolVersion == null
                 && members.equals(LocalMemberChange.NONE)
                 && !recover) {
             throw new SetupException(
-                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer or --remove, or give --recover");
+                    "say what to change, with --replace, --expel, --capacity, --admit, --rekey-member, --observer, --remove or --protocol-version, or give --recover");
         }
         if (!Collections.disjoint(newSeats, vacated)) {
             throw new SetupException("a node cannot be both replaced and expelled");
@@ -134,7 +143,11 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
                 amendment.recoverBy(new LocalRecovery(force));
             }
             Optional<AmendmentRefusal> refusal = amendment.enact(
-                    newSeats, vacated, capacity == null ? OptionalInt.empty() : OptionalInt.of(capacity), members);
+                    newSeats,
+                    vacated,
+                    capacity == null ? OptionalInt.empty() : OptionalInt.of(capacity),
+                    members,
+                    protocolVersion == null ? OptionalInt.empty() : OptionalInt.of(protocolVersion));
             return refusal.isPresent() ? CharterCommand.refused(common, refusal.get()) : confirm(network, amendment);
         } catch (TimeoutException e) {
             String why = String.valueOf(e.getMessage());

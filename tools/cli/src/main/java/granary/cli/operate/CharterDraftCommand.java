@@ -121,6 +121,14 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
     Set<String> removed = new TreeSet<>();
 
     @Option(
+            names = "--protocol-version",
+            paramLabel = "N",
+            description =
+                    "Activate the next version of the protocol. The charter waits until every node's release has it.")
+    @Nullable
+    Integer protocolVersion;
+
+    @Option(
             names = "--days",
             paramLabel = "N",
             description =
@@ -179,7 +187,8 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
                 maxAccounts,
                 maxHolds,
                 keysIn(governanceKeys),
-                new MemberChange(keysIn(admitted), keysIn(clientKeys), removed, keysIn(observers)));
+                new MemberChange(keysIn(admitted), keysIn(clientKeys), removed, keysIn(observers)),
+                protocolVersion == null ? OptionalInt.empty() : OptionalInt.of(protocolVersion));
     }
 
     static Map<String, PublicKey> keysIn(Map<String, String> typed) {

@@ -7,6 +7,7 @@ import granary.protocol.charter.Amendment;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Terms;
 import granary.protocol.membership.Directory;
@@ -27,6 +28,7 @@ final class EpochChange {
     private static final int MOST_AWAITED_LISTED = 10;
 
     private final Directory directory;
+    private final List<MembershipStatus> told;
     private final List<NodeReport> newcomers;
     private final List<NodeReport> leavers;
     private final List<KnownAmendment> amendments;
@@ -38,7 +40,8 @@ final class EpochChange {
         leavers = network.statusOf(Role.LEAVER).stream()
                 .filter(NodeReport::hasAnswered)
                 .toList();
-        amendments = vouchedAmong(NodeReport.memberships(seated), directory.epoch());
+        told = NodeReport.memberships(seated);
+        amendments = vouchedAmong(told, directory.epoch());
         awaited = AwaitedNode.allOf(directory, seated, newcomers);
     }
 
@@ -100,7 +103,7 @@ final class EpochChange {
     }
 
     List<String> inWords() {
-        var lines = new ArrayList<String>();
+        var lines = new ArrayList<>(aboutVersions());
         if (!vacant().isEmpty()) {
             lines.add("\nVacant, and counted as faults: " + String.join(", ", vacant()) + ".");
         }
@@ -110,8 +113,8 @@ final class EpochChange {
                             known.charter(),
                             Instant.ofEpochMilli(known.deadlineMillis()).truncatedTo(ChronoUnit.SECONDS)));
             if (known.pending()) {
-                lines.add(
-                        "It has its members' signatures, and needs every newcomer and a quorum of each layer to be ready.");
+                lines.add("It has its members' signatures, and needs %s to be ready."
+                        .formatted(raisesVersion() ? "every node" : "every newcomer and a quorum of each layer"));
                 awaited.stream().limit(MOST_AWAITED_LISTED).forEach(node -> lines.add("  Awaited is " + node + "."));
                 if (awaited.size() > MOST_AWAITED_LISTED) {
                     lines.add("  So are %d more, which --json lists.".formatted(awaited.size() - MOST_AWAITED_LISTED));
@@ -129,10 +132,32 @@ final class EpochChange {
         return lines;
     }
 
+    private boolean raisesVersion() {
+        return directory
+                .amendment()
+                .filter(next -> next.terms().version() > directory.epoch().version())
+                .isPresent();
+    }
+
+    private List<String> aboutVersions() {
+        Epoch epoch = directory.epoch();
+        var lines = new ArrayList<String>();
+        long upgraded = told.stream()
+                .filter(node -> node.newestVersion() > epoch.version())
+                .count();
+        if (upgraded > 0) {
+            lines.add("%nThe ledger runs version %d of the protocol. %d of its %d nodes can run version %d."
+                    .formatted(epoch.version(), upgraded, epoch.terms().seated().size(), epoch.version() + 1));
+        }
+        ProtocolVersions.obstacleIn(epoch)
+                .ifPresent(words -> lines.add("\nOther commands will fail, because " + words + "."));
+        return lines;
+    }
+
     private List<String> aboutLeavers(Role role, String sentence) {
         List<String> seats = leavers.stream()
                 .filter(report ->
-                        report.membership().filter(told -> told.role() == role).isPresent())
+                        report.membership().filter(own -> own.role() == role).isPresent())
                 .map(report -> report.node().toString())
                 .toList();
         return seats.isEmpty() ? List.of() : List.of("\nThe leavers of " + String.join(", ", seats) + sentence);

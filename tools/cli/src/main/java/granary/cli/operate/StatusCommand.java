@@ -140,6 +140,9 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         node.put("role", report.membership().map(told -> told.role().toString()).orElse(null));
         node.put("complete", report.membership().map(MembershipStatus::complete).orElse(null));
         node.put("version", report.version().orElse(null));
+        node.put(
+                "newest_protocol_version",
+                report.membership().map(MembershipStatus::newestVersion).orElse(null));
         node.put("metrics", report.metricsUrl().orElse(null));
         node.put("state", report.state());
         node.put("height", report.height());

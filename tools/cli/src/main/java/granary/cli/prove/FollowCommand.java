@@ -68,6 +68,7 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
                         session.remember(session.client().floor());
                         return ExitCode.DONE;
                     } catch (OutageException e) {
+                        session.requireCurrentRelease();
                         if (catchUp) {
                             throw new TradeException(TradeException.Reason.UNANSWERED, String.valueOf(e.getMessage()));
                         }

@@ -5,6 +5,7 @@ import granary.execution.ledger.Ledger;
 import granary.member.audit.AuditReplay.Replayed;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
@@ -62,6 +63,7 @@ public final class Audit implements AutoCloseable {
     public Audit(
             ClientRuntime runtime, Signer clientKey, NodeQueries nodes, OpeningAccounts opening, Duration timeout) {
         Verifier verifier = nodes.verifier();
+        ProtocolVersions.require(verifier.epoch());
         Ledger ledger = Ledger.open(verifier.genesis(), opening, new SecureRandom().nextLong());
         this.timeout = timeout;
         last = ledger.head().attestation();
@@ -79,6 +81,7 @@ public final class Audit implements AutoCloseable {
         var stretch = new ArrayList<Attestation>();
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
+            ProtocolVersions.require(replay.directory().epoch());
             if (endHeight == Long.MAX_VALUE) {
                 endHeight = ask(AuditReplay::tipHeight).orElse(endHeight);
             }
@@ -124,6 +127,8 @@ public final class Audit implements AutoCloseable {
     private <T> T ask(Function<AuditReplay, T> question) {
         var answer = new CompletableFuture<T>();
         replay.post(machine -> answer.complete(question.apply(machine)));
-        return answer.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
+        var _ = CompletableFuture.anyOf(answer.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS), replay.ended())
+                .join();
+        return answer.join();
     }
 }

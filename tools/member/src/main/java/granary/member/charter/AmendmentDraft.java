@@ -11,6 +11,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.verify.Verifier;
 import granary.runtime.OperatorClient;
@@ -98,11 +99,21 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
         return new CharterSummary(verifier.epoch(), amendment);
     }
 
-    /** Returns why nodes would refuse it, however many members signed. */
+    /** Returns why it must not be signed, whoever else has. */
     public Optional<AmendmentRefusal> refusal(long nowMillis) {
         return verifier.charters()
                 .refusal(amendment, nowMillis)
-                .filter(refusal -> refusal.reason() != AmendmentRefusal.Reason.TOO_FEW_SIGNATURES);
+                .filter(refusal -> refusal.reason() != AmendmentRefusal.Reason.TOO_FEW_SIGNATURES)
+                .or(this::refusalOfVersion);
+    }
+
+    /** A release that lacks the version could not tell its signer all that the charter changes. */
+    private Optional<AmendmentRefusal> refusalOfVersion() {
+        int version = amendment.terms().version();
+        return ProtocolVersions.runs(version)
+                ? Optional.empty()
+                : AmendmentRefusal.Reason.UNSUPPORTED.because(
+                        "this release lacks version %d of the protocol. Use one that has it".formatted(version));
     }
 
     public AmendmentDraft signedWith(Signer governanceKey) {

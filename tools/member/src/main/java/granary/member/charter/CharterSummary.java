@@ -50,7 +50,8 @@ public record CharterSummary(Epoch present, Amendment amendment) {
         var changes = new ArrayList<String>();
         if (after.version() != before.version()) {
             changes.add(
-                    "The protocol goes from version %d to version %d.".formatted(before.version(), after.version()));
+                    "The protocol goes from version %d to version %d. Any gateway or client whose release lacks that stops, and there is no way back."
+                            .formatted(before.version(), after.version()));
         }
         for (Layer layer : Layer.values()) {
             changes.addAll(aboutSeats(layer, before, after));

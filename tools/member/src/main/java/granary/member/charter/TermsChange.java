@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param sizes the layers that shrink, by dropping their last seats
  * @param capacity in transfers a second. The reservations that are not named keep their share of it
  * @param dispersers the index of a storage node, or {@link Capacity#OWN_LANE}
+ * @param version that of the protocol
  */
 public record TermsChange(
         SortedMap<NodeId, Seat> seats,
@@ -36,15 +37,21 @@ public record TermsChange(
         Map<String, Integer> maxAccounts,
         Map<String, Integer> maxHolds,
         Map<String, PublicKey> governanceKeys,
-        MemberChange participants) {
+        MemberChange participants,
+        OptionalInt version) {
 
     public static TermsChange of(SortedMap<NodeId, Seat> seats, OptionalInt capacity) {
         return of(seats, capacity, MemberChange.NONE);
     }
 
     public static TermsChange of(SortedMap<NodeId, Seat> seats, OptionalInt capacity, MemberChange participants) {
+        return of(seats, capacity, participants, OptionalInt.empty());
+    }
+
+    public static TermsChange of(
+            SortedMap<NodeId, Seat> seats, OptionalInt capacity, MemberChange participants, OptionalInt version) {
         return new TermsChange(
-                seats, Map.of(), capacity, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), participants);
+                seats, Map.of(), capacity, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), participants, version);
     }
 
     /** Throws a {@link MalformedException} if there can be no such terms. Whether they may follow the present ones is checked with the amendment. */
@@ -54,7 +61,7 @@ public record TermsChange(
         Stream.of(reservations, dispersers, maxAccounts, maxHolds, governanceKeys)
                 .flatMap(byName -> byName.keySet().stream())
                 .forEach(name -> MalformedException.require(names.contains(name), "no member is called " + name));
-        Terms next = present;
+        Terms next = present.withVersion(version.orElse(present.version()));
         for (Committee committee : present.committees()) {
             next = next.withCommittee(changed(committee));
         }

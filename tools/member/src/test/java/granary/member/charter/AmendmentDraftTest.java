@@ -86,6 +86,19 @@ class AmendmentDraftTest {
     }
 
     @Test
+    void nobodySignsForAVersionThatItsReleaseLacks() {
+        AmendmentDraft draft =
+                draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), MemberChange.NONE, OptionalInt.of(3)));
+
+        assertThat(draft.summary().changes())
+                .singleElement()
+                .asString()
+                .startsWith("The protocol goes from version 2 to version 3.");
+        assertThat(draft.refusal(0)).map(AmendmentRefusal::reason).contains(AmendmentRefusal.Reason.UNSUPPORTED);
+        assertThatThrownBy(() -> genesis.terms().withVersion(256 + 2)).hasMessageContaining("0 to 255");
+    }
+
+    @Test
     void aMemberCannotBeRemovedWhileItHasNodes() {
         var removal = new MemberChange(Map.of(), Map.of(), Set.of("Mill"), Map.of());
 
@@ -107,7 +120,8 @@ class AmendmentDraftTest {
                 Map.of("Bank", 5),
                 Map.of("Bank", 6),
                 Map.of("Exchange", offline),
-                MemberChange.NONE);
+                MemberChange.NONE,
+                OptionalInt.empty());
 
         assertThat(draft(change).summary().changes())
                 .containsExactlyInAnyOrder(

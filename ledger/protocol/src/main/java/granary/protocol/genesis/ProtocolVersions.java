@@ -1,0 +1,36 @@
+package granary.protocol.genesis;
+
+import java.util.Optional;
+
+/**
+ * The versions of the protocol that this release runs. That is every one up to the newest, since an audit replays them all. A rule
+ * that differs between two of them asks its block's {@link Epoch#version}, and never this class.
+ */
+public final class ProtocolVersions {
+    private static final int NEWEST = 2;
+
+    private ProtocolVersions() {}
+
+    public static int newest() {
+        return NEWEST;
+    }
+
+    public static boolean runs(int version) {
+        return version <= NEWEST;
+    }
+
+    /** Says so if this release can neither run nor verify anything in that epoch. */
+    public static Optional<String> obstacleIn(Epoch epoch) {
+        return runs(epoch.version())
+                ? Optional.empty()
+                : Optional.of(("this release is too old: epoch %d runs version %d of the protocol, and it has none"
+                                + " after version %d. Install the release that the other members run")
+                        .formatted(epoch.number(), epoch.version(), NEWEST));
+    }
+
+    public static void require(Epoch epoch) {
+        obstacleIn(epoch).ifPresent(words -> {
+            throw new ReleaseTooOldException(words);
+        });
+    }
+}
