@@ -13,7 +13,21 @@ import {
   verifyStatementFile,
   writeReceiptFile,
 } from '../../src/index.ts';
-import { accountKey, DIR, fileWith, GENESIS_FILE, gateway, genesis, granary, memberKey, newClient, outcomeOf, PATIENTLY, payment, settle } from './network.ts';
+import {
+  accountKey,
+  DIR,
+  fileWith,
+  GENESIS_FILE,
+  gateway,
+  genesis,
+  granary,
+  memberKey,
+  newClient,
+  outcomeOf,
+  PATIENTLY,
+  payment,
+  settle,
+} from './network.ts';
 
 test('a client and its gateway follow the handover, and an old payment is proven again', async () => {
   const founding = genesis.withHandovers([]);
@@ -64,7 +78,9 @@ test('a later member opens an account, and pays from it under a new key', async 
     const asset = (await client.account(623n, PATIENTLY)).value?.asset;
     assert.ok(asset);
     const operations = [{ type: 'open-account', account: number, asset, keys: keyring(1, owner) } as const];
-    return outcomeOf(await client.submit(await sign(genesis, { origin: originOfMember(member), operations }, key), PATIENTLY));
+    return outcomeOf(
+      await client.submit(await sign(genesis, { origin: originOfMember(member), operations }, key), PATIENTLY),
+    );
   };
 
   await granary('amend', '--dir', DIR, '--admit', 'Orchard');
@@ -95,13 +111,22 @@ test("a payment's answer has no handovers unless they are asked for, and either 
   await mkdir(join(DIR, 'offline'));
   const alone = await fileWith('offline/genesis.json', await readFile(GENESIS_FILE, 'utf8'));
   const verify = async (answer: string, ...more: string[]) =>
-    granary('verify', await fileWith('small.json', JSON.stringify(JSON.parse(answer).receipt)), '--genesis', alone, ...more);
+    granary(
+      'verify',
+      await fileWith('small.json', JSON.stringify(JSON.parse(answer).receipt)),
+      '--genesis',
+      alone,
+      ...more,
+    );
 
   assert.equal((await pay('?handovers=yes')).status, 400);
   const small = await (await pay('')).text();
   assert.ok(small.length < 8192 && !small.includes('handovers'), `it has ${small.length} bytes`);
   await assert.rejects(verify(small), { code: 1, stdout: /^NOT proven.*--handovers/s });
-  assert.match(await verify(small, '--handovers', await fileWith('all.json', await get('/v1/handovers'))), /^Genuine\. /);
+  assert.match(
+    await verify(small, '--handovers', await fileWith('all.json', await get('/v1/handovers'))),
+    /^Genuine\. /,
+  );
   assert.match(await verify(await (await pay('?handovers=true')).text()), /^Genuine\. /);
   assert.match(await verify(await get('/v1/keys/small-receipt?handovers=true')), /^Genuine\. /);
   assert.match(await get('/v1/accounts/622/statement'), /"handovers"/);

@@ -289,6 +289,9 @@ var NoAnswerError = class extends GranaryError {
   problem;
   name = "NoAnswerError";
 };
+var ReleaseTooOldError = class extends GranaryError {
+  name = "ReleaseTooOldError";
+};
 function wellFormed(condition, complaint) {
   if (!condition) throw new MalformedError(complaint);
 }
@@ -3174,6 +3177,7 @@ function checkSeal(genesis, seal, trail) {
   const { attestation, executors, vote, orderers } = seal;
   holds(hashOf("state", StateSummary, seal.state) === attestation.stateRoot, "bad-proof");
   const epoch = genesis.epochAt(epochOf(seal));
+  epoch.requireKnownVersion();
   const isAfterStart = epoch.number === 0 || precedes(epoch.opening, attestation);
   const isBeforeEnd = epoch === genesis.epoch || precedes(attestation, genesis.epochAt(epoch.number + 1).opening);
   holds(isAfterStart && isBeforeEnd, "wrong-epoch");
@@ -4806,11 +4810,13 @@ var Floor = class {
 var MAX_BYTES3 = 64 * 2 ** 20;
 function askAcrossEpochs(link, genesis, question, deadline) {
   const believe = async (reply) => {
+    genesis.epoch.requireKnownVersion();
     try {
       return await question.believe(reply);
     } catch (error) {
       if (!(error instanceof ProofError && (error.fault === "unknown-epoch" || hasAbsence(reply)))) throw error;
       await fetchHandovers(link, genesis, deadline);
+      genesis.epoch.requireKnownVersion();
       return question.believe(reply);
     }
   };
@@ -4971,7 +4977,7 @@ var GranaryClient = class {
    */
   async statement(number, period = {}, options) {
     const asked = BigInt(number);
-    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0) });
+    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: "false" });
     if (period.toMillis !== void 0) query.set("to", instant(period.toMillis));
     const believe = (reply) => statementIn(this.genesis, asked, period, reply);
     return this.#read(
@@ -5000,7 +5006,7 @@ var GranaryClient = class {
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?floor=${floor}`;
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false&floor=${floor}`;
     const read = await within(options, (deadline) => this.#ask({ about, path, believe }, deadline));
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
@@ -5144,6 +5150,7 @@ var STATEMENT_KINDS = {
   openingEcho: 15,
   adoption: 19
 };
+var NEWEST_PROTOCOL_VERSION = 2;
 var NO_KEY = ZERO_HASH;
 var RecordLimits = struct({ accounts: i32, holds: i32 });
 var Epoch = class _Epoch {
@@ -5185,6 +5192,13 @@ var Epoch = class _Epoch {
       epoch: this.number,
       statement
     });
+  }
+  /** This release can check the handovers of a later version, but cannot tell what its proofs mean. */
+  requireKnownVersion() {
+    if (this.#terms.version <= NEWEST_PROTOCOL_VERSION) return;
+    throw new ReleaseTooOldError(
+      `this release is too old: epoch ${this.number} runs version ${this.#terms.version} of the protocol, and it has none after version ${NEWEST_PROTOCOL_VERSION}`
+    );
   }
   get numbering() {
     return new AccountNumbering(this.#first.members.length, this.members.length);
@@ -5504,6 +5518,7 @@ export {
   MalformedError,
   NoAnswerError,
   ProofError,
+  ReleaseTooOldError,
   Transaction,
   fileKindOf,
   formatAmount,

@@ -3,17 +3,26 @@ package granary.testbed.sim;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Decision;
+import granary.protocol.chain.Handover;
+import granary.protocol.chain.OpeningEcho;
 import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.Amendment;
 import granary.protocol.charter.Charter;
+import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Signable;
+import granary.protocol.message.DirectoryContents;
+import granary.protocol.message.MembershipMessage.DirectoryPage;
+import granary.protocol.message.MembershipMessage.Notice;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Host;
@@ -131,13 +140,49 @@ final class EpochRig {
         BlockHeader last = world.verifier().opening();
         Block opening = Block.openingAfter(last, world.wallMillis(), enactment.amendment(), Reservations.FULL);
         var _ = world.verifier().charters().proposal(opening, enactment.ready()).orThrow();
-        Vote vote = Vote.toFinalize(last.view() + 1, opening.header().digest());
+        VoteCertificate finalization = finalizationOf(opening);
+        executors.forEach(node -> node.run(() -> layerOf(node).host.membership().echo(opening, new Decision.Ordered(finalization))));
+    }
+
+    /** Makes a valid handover with the present nodes' keys, as their thief could. No node hears of it. */
+    Handover handover(Amendment amendment) {
+        Block opening =
+                Block.openingAfter(world.verifier().opening(), world.wallMillis(), amendment, Reservations.FULL);
+        return new Handover(
+                opening, finalizationOf(opening), signedBy(Layer.EXECUTION, OpeningEcho.of(opening.header())));
+    }
+
+    /** Makes the node a liar that restarts, claims another directory, and gives this handover to whoever asks. */
+    void announce(Handover handover, NodeId seat) {
+        SimNode liar = world.node(seat);
+        liar.markFaulty();
+        world.links()
+                .rewrite(envelope -> !envelope.from().equals(liar)
+                        ? envelope.message()
+                        : switch (envelope.message()) {
+                            case Notice _ -> new Notice(handover.epoch(), Hash.ZERO, false, List.of(), null);
+                            case DirectoryPage _ ->
+                                new DirectoryPage(Hash.ZERO, new DirectoryContents(List.of(handover), null, List.of()));
+                            default -> envelope.message();
+                        });
+        // A node sends notices only once its directory has something in it.
+        liar.replaceDirectory(liar.roster()
+                .directory()
+                .with(SignedAddress.sign(world.genesis(), liar.identity().signer(), 1, "moved", 1)));
+        liar.start();
+    }
+
+    private VoteCertificate finalizationOf(Block opening) {
+        Vote vote = Vote.toFinalize(
+                opening.header().parentView() + 1, opening.header().digest());
+        return new VoteCertificate(vote, signedBy(Layer.ORDERING, vote));
+    }
+
+    private CommitteeSignatures signedBy(Layer layer, Signable statement) {
         var signatures = new TreeMap<Integer, Signature>();
-        world.nodes(Layer.ORDERING)
+        world.nodes(layer)
                 .forEach(node ->
-                        signatures.put(node.id().index(), node.identity().sign(vote)));
-        var finalization = new VoteCertificate(vote, CommitteeSignatures.of(signatures));
-        executors.forEach(node ->
-                node.run(() -> layerOf(node).host.membership().echo(opening, new Decision.Ordered(finalization))));
+                        signatures.put(node.id().index(), node.identity().sign(statement)));
+        return CommitteeSignatures.of(signatures);
     }
 }

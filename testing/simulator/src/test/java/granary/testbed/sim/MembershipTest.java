@@ -23,6 +23,7 @@ import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Membership;
 import granary.protocol.port.Writes;
+import granary.protocol.verify.Fault;
 import granary.testbed.sim.EpochRig.Recorder;
 import java.util.List;
 import java.util.Optional;
@@ -173,6 +174,63 @@ class MembershipTest {
 
         world.runUntil(() -> newcomer.role() == Role.SEATED
                 && stayer.roster().directory().addressOf(newcomer.key()).isPresent());
+    }
+
+    @Test
+    void nodesThatLackAVersionPassItsAmendmentOnWithoutBlameAndAreAwaited() {
+        SimAmendment upgrade = rig.replacing(List.of()).change(terms -> terms.withVersion(3));
+        stayer.replaceDirectory(stayer.roster().directory().with(upgrade.signed()));
+        stayer.start();
+        world.runFor(5000);
+
+        assertThat(rig.enactable()).isEmpty();
+        assertThat(world.nodes()).allSatisfy(node -> {
+            assertThat(node.membership().obstacle()).isEqualTo("its release lacks version 3 of the protocol");
+            assertThat(node.membership().awaited()).hasSize(12);
+            assertThat(node.monitor().blames()).isEmpty();
+        });
+        rig.enact(rig.replacing(List.of(SEAT)));
+        assertThat(stayer.epoch().version()).isEqualTo(2);
+    }
+
+    @Test
+    void noLayerOrClientEntersAVersionThatItsReleaseLacks() {
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        world.runFor(500);
+        List<Recorder> inside = List.of(layerOf(stayer), client.machine());
+        world.processes().forEach(SimProcess::markFaulty);
+
+        rig.announce(
+                rig.handover(rig.replacing(List.of())
+                        .change(terms -> terms.withVersion(3))
+                        .signed()),
+                SEAT);
+        world.runUntil(() -> !stayer.isUp() && !client.isUp());
+
+        assertThat(inside)
+                .allSatisfy(machine -> assertThat(machine.events).noneMatch(event -> event.startsWith("entered")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyAValidRivalHandoverRaisesTheAlarmAndTheFirstIsKept(boolean valid) {
+        SimAmendment amendment = rig.replacing(List.of());
+        Handover rival = rig.handover(amendment.signed());
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        rig.enact(amendment);
+        var opening = world.verifier().opening();
+
+        rig.announce(valid ? rival : new Handover(rival.block(), rival.finalization(), CommitteeSignatures.NONE), SEAT);
+        world.runFor(5000);
+
+        assertThat(List.<SimProcess>of(stayer, client)).allSatisfy(process -> {
+            assertThat(process.monitor().metric("alarm.rival_handover") > 0).isEqualTo(valid);
+            assertThat(process.monitor().warnings().toString().contains("retired keys have been misused"))
+                    .isEqualTo(valid);
+            // Whoever shows a valid rival may itself have been misled.
+            assertThat(process.monitor().hasBlamed(SEAT, Fault.BAD_CHARTER)).isEqualTo(!valid);
+            assertThat(process.roster().directory().verifier().opening()).isEqualTo(opening);
+        });
     }
 
     @Test
