@@ -47,6 +47,7 @@ A founder can thus take numbers in a block before its member comes. That member 
 
 Block 0 was rebuilt under the newest charter ([B970](bugs/B970-block-0-under-a-later-charter.md)). And a retired key was heard until its link had closed, in chaos seed 1007. Links now stop delivering at once.
 
-## Not done
+## The executors' heap
 
-Each new member or observer raises the bound on the executors' heap, and they start with no room to spare. So such a charter waits for a rolling restart of the executors.
+Each new member or observer raises the bound on the heap, so at first every admission waited for a rolling restart of the executors. `-Xmx` now has room for eight more, about 1.7 GiB of address space that is not resident until it is used.
+Room for all 255 would be over 40 GiB, which would take the meaning from the limit on a shared machine. `amend` asks each executor for its real limit, since two charters no longer tell who must restart.

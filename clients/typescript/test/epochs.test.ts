@@ -21,6 +21,7 @@ import {
   writePaymentFile,
   writeReceiptFile,
   writeStatementFile,
+  ReleaseTooOldError,
 } from '../src/index.ts';
 import { Handover } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
@@ -145,6 +146,17 @@ describe('a client', () => {
 
     assert.ok(answer.status === 'settled' && !answer.historic);
     assert.equal(client.genesis.epoch.number, 1);
+  });
+
+  test('says that it is too old for a later version, and calls nobody a liar', async () => {
+    const client = clientOf('', { proof: toBase64(paid.proof) }, 'next-version');
+    const answer = await client.outcome(keyIn(paid));
+
+    assert.ok(answer.status === 'unknown' && answer.cause instanceof ReleaseTooOldError);
+    assert.match(answer.cause.message, /epoch 1 runs version 3/);
+    await assert.rejects(client.book(0), ReleaseTooOldError);
+    const [[file = ''] = []] = rowsOf('docs/vectors/epoch-files.csv');
+    assert.throws(() => verifyReceiptFile(client.genesis, atob(file)), ReleaseTooOldError);
   });
 
   test('takes a forged handover for a lie', async () => {

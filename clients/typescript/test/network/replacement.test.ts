@@ -5,7 +5,6 @@ import { join } from 'node:path';
 import { test } from 'node:test';
 import {
   GranaryClient,
-  keyring,
   newTransactionId,
   originOfMember,
   sign,
@@ -77,7 +76,9 @@ test('a later member opens an account, and pays from it under a new key', async 
   const open = async (number: bigint, key = memberKey(member)) => {
     const asset = (await client.account(623n, PATIENTLY)).value?.asset;
     assert.ok(asset);
-    const operations = [{ type: 'open-account', account: number, asset, keys: keyring(1, owner) } as const];
+    const operations = [
+      { type: 'open-account', account: number, asset, keys: { threshold: 1, keys: [owner.publicKey] } } as const,
+    ];
     return outcomeOf(
       await client.submit(await sign(genesis, { origin: originOfMember(member), operations }, key), PATIENTLY),
     );
@@ -96,7 +97,7 @@ test('a later member opens an account, and pays from it under a new key', async 
   assert.equal(genesis.members[member]?.name, 'Orchard');
   assert.equal((await client.account(account, PATIENTLY)).value?.balance, 5n);
   assert.equal((await client.statement(account, {}, PATIENTLY)).value?.entries.length, 2);
-  assert.equal((await client.feed(member, 0, PATIENTLY)).entries.length, 3);
+  assert.equal((await client.feed(member, 0, PATIENTLY)).value.entries.length, 3);
 });
 
 test("a payment's answer has no handovers unless they are asked for, and either receipt verifies offline", async () => {
