@@ -30,7 +30,7 @@ import {
 } from './network.ts';
 
 const [PAYER, PAYEE] = [200n, 201n];
-const MEMBER = Number(PAYEE) % genesis.members.length;
+const MEMBER = Number(PAYEE) % genesis.epoch.numbering.founders;
 
 const honest = newClient();
 const beforeAnyPayment = await truthAt(`/v1/accounts/${PAYEE}`);

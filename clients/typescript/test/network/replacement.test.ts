@@ -96,8 +96,8 @@ test('a later member opens an account, and pays from it under a new key', async 
 
   assert.equal(genesis.members[member]?.name, 'Orchard');
   assert.equal((await client.account(account, PATIENTLY)).value?.balance, 5n);
-  assert.equal((await client.statement(account, {}, PATIENTLY)).value?.entries.length, 2);
-  assert.equal((await client.feed(member, 0, PATIENTLY)).value.entries.length, 3);
+  assert.equal((await client.statement(account, {}, PATIENTLY)).value?.entries.length, 3);
+  assert.equal((await client.feed(member, 0, PATIENTLY)).value.entries.length, 5);
 });
 
 test("a payment's answer has no handovers unless they are asked for, and either receipt verifies offline", async () => {

@@ -46,7 +46,7 @@ const [member, issuer] = [memberKey(MEMBER), accountKey(ISSUER)];
 const newKey = () => signerFromSeed(randomBytes(32));
 const [farmer, buyer, treasurer, auditor] = [newKey(), newKey(), newKey(), newKey()];
 const first = nextAccount(genesis, (await client.book(MEMBER, PATIENTLY)).value);
-const numbered = (at: number) => first + BigInt(at * genesis.members.length);
+const numbered = (at: number) => first + BigInt(at * genesis.epoch.numbering.founders);
 const [farmerWheat, farmerCash, buyerWheat, buyerCash] = [numbered(0), numbered(1), numbered(2), numbered(3)];
 const keyring = (threshold: number, ...signers: Signer[]) => ({ threshold, keys: signers.map((key) => key.publicKey) });
 

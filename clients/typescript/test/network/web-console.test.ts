@@ -217,7 +217,7 @@ describe('the console', WITH_CHROMIUM, () => {
 
   test('shows an asset, an account, its hold and its statement, and checks that statement as a file', async () => {
     const silo = nextAccount(genesis, (await client.book(MEMBER, PATIENTLY)).value);
-    const [buyer, issuer] = [silo + BigInt(genesis.members.length), BigInt(MEMBER)];
+    const [buyer, issuer] = [silo + BigInt(genesis.epoch.numbering.founders), BigInt(MEMBER)];
     const keys = { threshold: 1, keys: [accountKey(issuer).publicKey] };
     const goods = {
       type: 'grain',
