@@ -11,6 +11,7 @@ import {
   type Genesis,
   GranaryClient,
   NoAnswerError,
+  ReleaseTooOldError,
   Transaction,
   toBase64,
   toHex,
@@ -21,7 +22,6 @@ import {
   writePaymentFile,
   writeReceiptFile,
   writeStatementFile,
-  ReleaseTooOldError,
 } from '../src/index.ts';
 import { Handover } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
@@ -156,7 +156,8 @@ describe('a client', () => {
     assert.match(answer.cause.message, /epoch 1 runs version 3/);
     await assert.rejects(client.book(0), ReleaseTooOldError);
     const [[file = ''] = []] = rowsOf('docs/vectors/epoch-files.csv');
-    assert.throws(() => verifyReceiptFile(client.genesis, atob(file)), ReleaseTooOldError);
+    const short = JSON.stringify(JSON.parse(atob(file)), (name, value) => (name === 'handovers' ? undefined : value));
+    assert.throws(() => verifyReceiptFile(client.genesis, short), ReleaseTooOldError);
   });
 
   test('takes a forged handover for a lie', async () => {

@@ -96,7 +96,11 @@ test('a later member opens an account, and pays from it under a new key', async 
 
   assert.equal(genesis.members[member]?.name, 'Orchard');
   assert.equal((await client.account(account, PATIENTLY)).value?.balance, 5n);
-  assert.equal((await client.statement(account, {}, PATIENTLY)).value?.entries.length, 3);
+  const { value: statement } = await client.statement(account, {}, PATIENTLY);
+  assert.deepEqual(
+    statement?.entries.map(({ kind }) => kind),
+    ['open', 'transfer', 'transfer'],
+  );
   assert.equal((await client.feed(member, 0, PATIENTLY)).value.entries.length, 5);
 });
 

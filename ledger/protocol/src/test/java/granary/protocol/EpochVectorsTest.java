@@ -258,7 +258,11 @@ class EpochVectorsTest {
                 "unproven",
                 "three-members",
                 handover(epoch, opening(epoch, signedByFirst(2, epoch, charter))));
-        add("next-version", "1", "", enact(VERIFIER, GENESIS.terms().withVersion(3)).handover().orElseThrow());
+        add(
+                "next-version",
+                "1",
+                "",
+                enact(VERIFIER, GENESIS.terms().withVersion(3)).handover().orElseThrow());
         add("over-two-thirds", "2", "three-members", handover(epoch, opening(epoch, signedByFirst(3, epoch, charter))));
     }
 
