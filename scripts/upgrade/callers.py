@@ -1,6 +1,6 @@
 """Pays through a member's gateways until SIGTERM, and then checks every answer.
 
-Each argument is URL=TOKEN_FILE. The ledger must by then have activated the version of next-release.
+Each argument is HOST:PORT=TOKEN_FILE. By then the ledger must run the version of next-release.
 """
 
 import http.client
@@ -20,7 +20,7 @@ REFUSED_BY_THE_NEXT_VERSION = 13
 PAYER, PAYEE = 0, 4
 PATIENCE_SECONDS = 150
 
-gateways = [argument.removeprefix("http://").split("=") for argument in sys.argv[1:]]
+gateways = [argument.split("=") for argument in sys.argv[1:]]
 stopping = threading.Event()
 
 

@@ -141,7 +141,8 @@ final class EpochRig {
         Block opening = Block.openingAfter(last, world.wallMillis(), enactment.amendment(), Reservations.FULL);
         var _ = world.verifier().charters().proposal(opening, enactment.ready()).orThrow();
         VoteCertificate finalization = finalizationOf(opening);
-        executors.forEach(node -> node.run(() -> layerOf(node).host.membership().echo(opening, new Decision.Ordered(finalization))));
+        executors.forEach(node ->
+                node.run(() -> layerOf(node).host.membership().echo(opening, new Decision.Ordered(finalization))));
     }
 
     /** Makes a valid handover with the present nodes' keys, as their thief could. No node hears of it. */
