@@ -21,10 +21,17 @@ final class PointDecoder {
      * @param encodings one for each lane, in the first 32 bytes of its array
      */
     boolean decode(Points target, byte[][] encodings) {
-        begin(target, encodings);
-        boolean onCurve = rootOfRatio(target.x);
-        finish(target, encodings);
-        return onCurve;
+        beginRoot(target, encodings);
+        powers.nearRoot(power, spare);
+        return endRoot(target, encodings);
+    }
+
+    /** Decodes two vectors of points, the second with the help of another decoder, sooner than one after the other. */
+    boolean decodeTwo(Points[] targets, byte[][][] encodings, PointDecoder other) {
+        beginRoot(targets[0], encodings[0]);
+        other.beginRoot(targets[1], encodings[1]);
+        powers.nearRoots(new long[][] {power, other.power}, new long[][] {spare, other.spare});
+        return endRoot(targets[0], encodings[0]) && other.endRoot(targets[1], encodings[1]);
     }
 
     /** Gives the same as {@link #decode}, and far sooner if the {@link RootHints} of all the lanes are right. */
@@ -63,11 +70,16 @@ final class PointDecoder {
     }
 
     /** If u/v has a root, then u (uv)^((p-5)/8) is a root of either u/v or -u/v. */
-    private boolean rootOfRatio(long[] x) {
+    private void beginRoot(Points target, byte[][] encodings) {
+        begin(target, encodings);
         multiply(spare, u, v);
-        powers.nearRoot(power, spare);
-        multiply(x, power, u);
-        return correctToRoot(x);
+    }
+
+    private boolean endRoot(Points target, byte[][] encodings) {
+        multiply(target.x, power, u);
+        boolean onCurve = correctToRoot(target.x);
+        finish(target, encodings);
+        return onCurve;
     }
 
     /** Turns each root of -u/v into one of u/v. Returns false if a lane has a root of neither. */

@@ -8,12 +8,20 @@ import static granary.protocol.curve.Field.square;
  * target must not be the base.
  */
 final class Powers {
-    private final long[] ones10 = Field.zero();
-    private final long[] ones50 = Field.zero();
-    private final long[] shifted = Field.zero();
+    private final long[][] ones10 = {Field.zero(), Field.zero()};
+    private final long[][] ones50 = {Field.zero(), Field.zero()};
+    private final long[][] shifted = {Field.zero(), Field.zero()};
 
-    /** Raises to (p-5)/8, which in binary is 250 ones, a zero and a one. Each step appends one run to another. */
+    /** How many elements are being raised. Each squaring waits for the one before it, and a second element's fills that time. */
+    private int chains;
+
     void nearRoot(long[] target, long[] base) {
+        nearRoots(new long[][] {target}, new long[][] {base});
+    }
+
+    /** Raises one or two elements to (p-5)/8, which in binary is 250 ones, a zero and a one. Each step appends one run to another. */
+    void nearRoots(long[][] target, long[][] base) {
+        chains = base.length;
         append(target, base, 1, base);
         append(target, target, 2, target);
         append(target, target, 1, base);
@@ -28,17 +36,22 @@ final class Powers {
     }
 
     /** Raises to p-2, which is (p-5)/8 followed by the bits 011. */
-    void invert(long[] target, long[] base) {
-        nearRoot(target, base);
+    void invert(long[] inverse, long[] element) {
+        long[][] target = {inverse};
+        long[][] base = {element};
+        nearRoots(target, base);
         append(target, target, 2, base);
         append(target, target, 1, base);
     }
 
-    private void append(long[] target, long[] high, int bits, long[] low) {
-        Field.copy(shifted, high);
+    private void append(long[][] target, long[][] high, int bits, long[][] low) {
         for (int i = 0; i < bits; i++) {
-            square(shifted, shifted);
+            for (int chain = 0; chain < chains; chain++) {
+                square(shifted[chain], i == 0 ? high[chain] : shifted[chain]);
+            }
         }
-        multiply(target, shifted, low);
+        for (int chain = 0; chain < chains; chain++) {
+            multiply(target[chain], shifted[chain], low[chain]);
+        }
     }
 }

@@ -2,9 +2,6 @@ package granary.protocol.curve;
 
 import static granary.protocol.curve.Field.LANES;
 
-import java.util.Arrays;
-import java.util.function.BiPredicate;
-
 /**
  * The points of a multi-scalar multiplication, each with its weight. Encoded points are buffered until every vector
  * lane has one to decode.
@@ -17,11 +14,12 @@ final class SumTerms {
     private final Weights weights;
 
     private final PointDecoder decoder = new PointDecoder();
-    private final Points points = new Points();
+    private final PointDecoder secondDecoder = new PointDecoder();
+    private final Points[] points = {new Points(), new Points()};
     private final Addends addends = new Addends();
-    private final Waiting plain = new Waiting(decoder::decode, false);
-    private final Waiting newKeys = new Waiting(decoder::decode, true);
-    private final Waiting hintedKeys = new Waiting(decoder::decodeFromHints, true);
+    private final Waiting plain = new Waiting(Hints.NONE);
+    private final Waiting newKeys = new Waiting(Hints.LEFT);
+    private final Waiting hintedKeys = new Waiting(Hints.USED);
     private boolean onCurve;
 
     /**
@@ -76,42 +74,61 @@ final class SumTerms {
         return table;
     }
 
-    /** Encoded points that are all to be decoded in one way. */
+    private enum Hints {
+        NONE,
+        LEFT,
+        USED
+    }
+
+    /** Encoded points that are all to be decoded in one way, two vectors at a time. */
     private final class Waiting {
-        private final BiPredicate<Points, byte[][]> decoding;
-        private final boolean leavesHints;
-        private final byte[][] encodings = new byte[LANES][];
-        private final int[] terms = new int[LANES];
+        private final Hints hints;
+        private final byte[][][] encodings = new byte[2][LANES][];
+        private final int[] terms = new int[2 * LANES];
         private int count;
 
-        Waiting(BiPredicate<Points, byte[][]> decoding, boolean leavesHints) {
-            this.decoding = decoding;
-            this.leavesHints = leavesHints;
+        Waiting(Hints hints) {
+            this.hints = hints;
         }
 
         void add(byte[] encoding, Weight weight) {
-            encodings[count] = encoding;
+            encodings[count / LANES][count % LANES] = encoding;
             terms[count++] = weights.count();
             weights.add(weight);
-            if (count == LANES) {
+            if (count == terms.length) {
                 decode();
             }
         }
 
         void decode() {
-            if (count == 0) {
-                return;
+            int vectors = Math.ceilDiv(count, LANES);
+            for (int spare = count; spare < vectors * LANES; spare++) {
+                encodings[spare / LANES][spare % LANES] = encodings[0][0];
             }
-            Arrays.fill(encodings, count, LANES, encodings[0]);
-            onCurve = onCurve && decoding.test(points, encodings);
-            addends.set(points);
-            for (int lane = 0; lane < count; lane++) {
-                addends.save(lane, table, terms[lane]);
-                if (leavesHints && onCurve) {
-                    RootHints.save(encodings[lane], points.x, lane);
+            onCurve = onCurve && decodeVectors(vectors);
+            for (int i = 0; onCurve && i < count; i++) {
+                if (i % LANES == 0) {
+                    addends.set(points[i / LANES]);
+                }
+                addends.save(i % LANES, table, terms[i]);
+                if (hints != Hints.NONE) {
+                    RootHints.save(encodings[i / LANES][i % LANES], points[i / LANES].x, i % LANES);
                 }
             }
             count = 0;
+        }
+
+        private boolean decodeVectors(int vectors) {
+            if (vectors == 2 && hints != Hints.USED) {
+                return decoder.decodeTwo(points, encodings, secondDecoder);
+            }
+            boolean all = true;
+            for (int i = 0; i < vectors; i++) {
+                all &= hints == Hints.USED
+                        ? decoder.decodeFromHints(points[i], encodings[i])
+                        : decoder.decode(points[i], encodings[i]);
+            }
+            return all;
         }
     }
 }

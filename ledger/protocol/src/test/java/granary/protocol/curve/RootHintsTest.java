@@ -41,6 +41,29 @@ class RootHintsTest {
         assertThat(onCurve).isBetween(30, 70);
     }
 
+    @Test
+    void aPointOffTheCurveIsNoticedWhereverItWaitsToBeDecoded() {
+        var offCurve = new byte[32];
+        offCurve[0] = 2;
+        var terms = new SumTerms(4 * LANES);
+        for (int count : List.of(LANES + 1, 2 * LANES + 1)) {
+            for (int spoilt = -1; spoilt < count; spoilt++) {
+                for (int kind = 0; kind < 3; kind++) {
+                    terms.clear();
+                    for (int term = 0; term < count; term++) {
+                        byte[] encoding = term == spoilt ? offCurve : Curve.BASE;
+                        if (kind == 0) {
+                            terms.add(encoding, Weight.of(1, 0));
+                        } else {
+                            terms.addKey(encoding, kind == 1, Weight.of(1, 0));
+                        }
+                    }
+                    assertThat(terms.finish()).isEqualTo(spoilt < 0);
+                }
+            }
+        }
+    }
+
     /** Returns the root times each fourth root of one, and two numbers that are no root. */
     private List<long[]> hintsFor(long[] root) {
         var hints = new ArrayList<>(List.of(Field.zero(), VectorLane.constant(new BigInteger(255, random)), root));
