@@ -1,10 +1,7 @@
 package granary.protocol.crypto;
 
 import granary.protocol.codec.Encodable;
-import java.security.DigestException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.security.NoSuchProviderException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +26,6 @@ public enum HashDomain {
     CHARTER(13),
     OPENING_PAYLOAD(14);
 
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(HashDomain::newSha256);
-
     /** This is set by a {@link HashWarmUpWorkload}. It changes no hash. */
     private static volatile boolean lanesApproved;
 
@@ -49,29 +44,18 @@ public enum HashDomain {
     }
 
     public Hash hash(byte[] bytes, int offset, int length) {
-        MessageDigest sha256 = SHA_256.get();
-        sha256.update(tag);
-        sha256.update(bytes, offset, length);
-        return Hash.at(sha256.digest(), 0);
+        return TaggedSha256.ofThread().hash(tag, bytes, offset, length);
+    }
+
+    Hash hash(Hash left, Hash right) {
+        return TaggedSha256.ofThread().hash(tag, left, right);
     }
 
     /** Starts a tagged digest, for an input that comes in parts. */
     public MessageDigest begin() {
-        MessageDigest sha256 = newSha256();
+        MessageDigest sha256 = TaggedSha256.newDigest();
         sha256.update(tag);
         return sha256;
-    }
-
-    /** Hashes into the target array, and allocates nothing. */
-    private void hashInto(byte[] source, int offset, int length, byte[] target, int targetOffset) {
-        MessageDigest sha256 = SHA_256.get();
-        sha256.update(tag);
-        sha256.update(source, offset, length);
-        try {
-            sha256.digest(target, targetOffset, Hash.BYTES);
-        } catch (DigestException e) {
-            throw new IllegalStateException("SHA-256 did not give 32 bytes", e);
-        }
     }
 
     /** Hashes inputs of one length that lie back to back, and lays their hashes back to back in another array. */
@@ -116,6 +100,7 @@ public enum HashDomain {
      * input may change. A thread fills one row at a time.
      */
     public final class Row {
+        private final TaggedSha256 single = TaggedSha256.ofThread();
         private final byte[] target;
         private final @Nullable Sha256Lanes lanes;
         private int targetOffset;
@@ -130,7 +115,7 @@ public enum HashDomain {
 
         public void add(byte[] source, int offset, int length) {
             if (lanes == null || leftForLanes == 0) {
-                hashInto(source, offset, length, target, targetOffset);
+                single.hashInto(tag, source, offset, length, target, targetOffset);
                 targetOffset += Hash.BYTES;
                 return;
             }
@@ -139,14 +124,6 @@ public enum HashDomain {
                 lanes.hash(tag, target, targetOffset);
                 targetOffset += waiting * Hash.BYTES;
             }
-        }
-    }
-
-    private static MessageDigest newSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256", "SUN");
-        } catch (NoSuchAlgorithmException | NoSuchProviderException e) {
-            throw new IllegalStateException("this Java has no SHA-256", e);
         }
     }
 }

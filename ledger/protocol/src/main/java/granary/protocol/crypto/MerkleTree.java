@@ -38,10 +38,7 @@ public final class MerkleTree {
     }
 
     public static Hash join(Hash left, Hash right) {
-        var pair = new byte[2 * Hash.BYTES];
-        left.copyTo(pair, 0);
-        right.copyTo(pair, Hash.BYTES);
-        return HashDomain.INNER_NODE.hash(pair);
+        return HashDomain.INNER_NODE.hash(left, right);
     }
 
     public Hash root() {

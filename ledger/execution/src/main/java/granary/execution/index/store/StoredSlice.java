@@ -9,8 +9,10 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.port.Writes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The disk writes that store and index one {@link EntrySlice}, a consecutive part of a block's entries. It also has
@@ -56,7 +58,7 @@ public final class StoredSlice {
         var slice = new StoredSlice(height, number, count);
         slice.writes.put(IndexTable.SLICE.key(height, number), hashes.encode());
         var codec = new PageCodec();
-        var runs = new TreeMap<Integer, FeedRun.Builder>();
+        var runs = new FeedRun.Builder[0];
         var entry = new EntryView(ByteBuffer.wrap(entries.bytes().array()), entries.start(first));
         for (int index = 0; index < count; index++, entry = entry.next()) {
             int inBlock = number * EntrySlice.MAX_ENTRIES + index;
@@ -66,14 +68,16 @@ public final class StoredSlice {
                         codec.encode(entry, Math.min(EntrySlice.PAGE_ENTRIES, count - index)));
             }
             slice.accounts[index] = entry.account();
-            FeedRun.Builder run = runs.get(entry.member());
-            if (run == null) {
-                run = new FeedRun.Builder(height, entry.member(), entry.sequence());
-                runs.put(entry.member(), run);
+            int member = entry.member();
+            if (member >= runs.length) {
+                runs = Arrays.copyOf(runs, member + 1);
             }
-            run.add(inBlock);
+            if (runs[member] == null) {
+                runs[member] = new FeedRun.Builder(height, member, entry.sequence());
+            }
+            runs[member].add(inBlock);
         }
-        runs.values().forEach(run -> run.putIn(slice.writes));
+        Stream.of(runs).filter(Objects::nonNull).forEach(run -> run.putIn(slice.writes));
         return slice;
     }
 
