@@ -196,7 +196,8 @@ public record HeapRequirement(
     /** Whether that heap holds two ledgers of these sizes, beside the worst case of everything else. */
     public boolean hasRoomToReplay(long heapBytes, LedgerSize live, LedgerSize replayed) {
         var rest = new HeapRequirement(0, 0, holds, openingBytes, 0, unwrittenUses, workingBytes, members, executors);
-        long actualMib = rest.bothLedgersMebibytes() + ((bytesOf(live) + bytesOf(replayed)) * 5 / 4 >> 20);
+        long actualMib =
+                rest.bothLedgersMebibytes() + Math.ceilDiv((bytesOf(live) + bytesOf(replayed)) * 5 / 4, 1 << 20);
         return heapBytes >> 20 >= Math.min(actualMib, bothLedgersMebibytes());
     }
 

@@ -17,6 +17,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +26,9 @@ import java.util.function.Supplier;
  */
 final class Incarnation implements Executor, Clock, Workers {
     private static final long TURN_NANOS = 1_000_000;
+
+    /** A crowded machine splits only work that is this many times as large. One core would not keep up with such blocks. */
+    private static final int CROWDED_SPLIT_FACTOR = 3;
 
     private final EventLoop loop;
     private final WorkerPools pools;
@@ -117,7 +121,7 @@ final class Incarnation implements Executor, Clock, Workers {
 
     @Override
     public Parallel parallel() {
-        return isCrowded() ? Parallel.SERIAL : pools::forkAndJoin;
+        return new Parts(pools, (isCrowded() ? CROWDED_SPLIT_FACTOR : 1) * Parallel.LEAST_SPLIT_LEAVES);
     }
 
     @Override
@@ -147,6 +151,18 @@ final class Incarnation implements Executor, Clock, Workers {
         draining.set(false);
         if (!mailbox.isEmpty() && draining.compareAndSet(false, true)) {
             var _ = loop.schedule(this::drain, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private record Parts(WorkerPools pools, int leastLeaves) implements Parallel {
+        @Override
+        public void forEach(int parts, IntConsumer part) {
+            pools.forkAndJoin(parts, part);
+        }
+
+        @Override
+        public Parallel forLeaves(int leaves) {
+            return leaves < leastLeaves ? SERIAL : this;
         }
     }
 

@@ -110,6 +110,7 @@ public final class LeafStore {
     }
 
     /** A full group has little room to spare. A group that is still filling up gets twice the room that it needs. */
+    @SuppressWarnings("ReferenceEquality")
     private byte[] resize(int slot, int growth) {
         byte[] before = groupOf(slot);
         int item = slot % GROUP_SIZE;
