@@ -105,6 +105,7 @@ public final class Ledger {
         forgettableMillis = ledgerMillis;
         if (!windowsAreLent) {
             window.forgetClosedAt(ledgerMillis);
+            size = measure();
         }
     }
 
@@ -140,7 +141,7 @@ public final class Ledger {
         return state.register();
     }
 
-    /** Returns the size as of the last block that was finished. */
+    /** Returns the size, without a block that a task is still running. */
     public LedgerSize size() {
         return size;
     }

@@ -143,7 +143,7 @@ final class WatchServer {
 
     private void reevaluate(TransactionKey key) {
         for (ConnectionWatches watcher : open.removeAll(key)) {
-            watcher.open.remove(key);
+
             answerOrWatch(watcher, key);
         }
     }
