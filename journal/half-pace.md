@@ -1,0 +1,46 @@
+# Half pace on a crowded machine
+
+## The problem
+
+With all 104 nodes on 32 cores, ten ticks a second take 12.6 cores before they carry anything. At 40,000 a second on a Zen 5 with AVX-512, 295c9787 fell behind from about 22,000, and then saved 8,000 to 22,000 in members' own lanes.
+
+Profiles of an orderer and a holder, taken with `perf` in that run, were flat. About a third of an orderer is receiving and sending, a quarter is the pool and the prices, and a tenth each is signatures and the disk.
+Only one method stood out: `becomesAgreedBy` compared every holder's list with every other's, and took 6 to 11% once the lists differed. It now counts each list's signers.
+No small change could halve the rest. But having half as many ticks does.
+
+## The options
+
+| Option | Gain at the burst | Why not |
+|---|---|---|
+| A tick of 200 ms in genesis | 6 cores, estimated | Every transfer waits longer, on separate machines too, and ledgers that exist cannot change it |
+| Acknowledgements only for the next leaders | 2.7 cores, estimated | A voter without them must allow a silent leader two more ticks, and cannot bill lanes. That worsens the tail under faults, which matters most. Not built |
+| Half pace above a quarter of the capacity, as the chain shows it | 6 | It is pure loss on separate machines and on 4/4/4, and does nothing for a cold start |
+| Half pace while blocks are late | 6 | Linux shares a machine between sessions, so executors and clients starve first, while blocks are still on time. Liars could also switch it on |
+| **Half pace while the machine's own processors are over 85% busy** | 6 | Chosen. It sees the cause itself, and nodes on one machine see it together |
+
+## The rules
+
+All are timing, and nodes need not agree on them. No voter's timer changes, so the bound on the wait is the same.
+
+- A shared disperser cuts in even ticks. A batch that fills sooner is coded at once, and sent with the next.
+- A holder's deadline is at 90 ms of the tick, and not 50. It does not take a full batch for its lane's last.
+- A leader proposes when the batches are complete, or a tick after it first heard of one. It leaves out the empty block that follows a full one, once every orderer that it can reach has voted to finalize.
+- The full pace returns after 1.2 s under 62%.
+
+## Results
+
+Alternately, three times each, on 32 cores with AVX2, with every answer checked. The change to `becomesAgreedBy` is included.
+
+```sh
+./granary bench --size full --keyed --rate 28000 --warmup 70 --duration 15
+```
+
+| | Median, ms | Worst p99, ms | Ordering's cores | Storage's | Waiting at the end of the warm-up |
+|---|---|---|---|---|---|
+| 700a0bb3 | 2,590; 1,360; 729 | 10,500; 6,960; 5,590 | 6.2, 6.6, 6.5 | 5.0, 5.1, 5.4 | 85,000 to 134,000 |
+| **With the half pace** | **308; 300; 291** | **683; 611; 461** | 3.9, 3.6, 3.5 | 4.6, 4.6, 4.4 | 7,300 to 8,500 |
+
+The gain is 3.5 cores and not 6, because the overloaded network had already fallen to six blocks a second. Its price is the wait: in the simulator, at 30,000 a second, the median goes from 133 to 251 ms.
+We had expected 50 ms. But each stage also has twice the bytes to get through before the next can begin.
+
+**A wrong guess:** we took the overloaded network to be short of processors. It left 10.5 to 11.6 cores idle, since own lanes are slow, and clients then keep little in flight.
