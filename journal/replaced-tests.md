@@ -1304,3 +1304,5 @@ It was replaced by [a change of epoch](epoch-recovery.md). No second reader has 
 - A chunk's parts shrank from 1 MiB to 64 KiB. The liars of `KeptRegisterTest.teacherThatLeavesOutARecordIsBlamedAndPassedBy` and `KeyLogRecoveryTest.aWipedExecutorRunsWithTheWindowsPagesAndThenFillsInTheRestDespiteALiar` forged only answers of one part, and so told no lie. They now join the parts and tell the same lie, under the same assertions. `CatchUpTest.answerThatIsTooLongForOnePartIsSentWholeInSeveral` computes its number of parts, which was 2.
 - `AmendmentsTest` demanded that a node refuse the next version as `unsupported`. A node now keeps that amendment and is never ready, which `MembershipTest` demands. `AmendmentDraftTest` demands the refusal of a signer.
 - The callers of `nemesis` now ask for `handovers=true`, so its check of receipts with genesis alone judges the same files as before.
+
+An orderer's closed volumes are now in files. `TruthfulReadiness` still demands every block of a ready orderer on its disk, and now also looks in the durable files that its database lists.

@@ -31,6 +31,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.rows.TieredDisk;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
@@ -74,6 +75,7 @@ public final class ExecutionNode implements NodeMachine {
     private final LogReader reader;
     private final StateSyncClient stateSyncClient;
     private final HistoryRepair repair;
+    private final ExecutorHistory history;
     private final EvidenceStore evidenceStore;
     private final ClientRouter clients;
     private final NodeRouter nodes;
@@ -101,7 +103,7 @@ public final class ExecutionNode implements NodeMachine {
     public ExecutionNode(
             NodeIdentity identity,
             Host host,
-            Disk disk,
+            Disk database,
             OpeningAccounts opening,
             ExecutionTuning tuning,
             long heapBytes) {
@@ -113,6 +115,7 @@ public final class ExecutionNode implements NodeMachine {
         Verifier verifier = identity.verifier();
         Epoch epoch = identity.epoch();
 
+        TieredDisk disk = ExecutorHistory.tiered(identity, database);
         evidenceStore = new EvidenceStore(disk);
         evidenceStore.enter(verifier);
         var events = new Events();
@@ -126,6 +129,7 @@ public final class ExecutionNode implements NodeMachine {
                 archive::checkpointBlock,
                 tuning.snapshots().lagBlocks(),
                 events);
+        history = new ExecutorHistory(identity, host, disk, archive, index, chain);
         follower = chain.follower();
         supply = new ExecutionQueue(verifier, host, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
@@ -137,6 +141,7 @@ public final class ExecutionNode implements NodeMachine {
                 chain,
                 archive,
                 index,
+                history.checkpoints(),
                 tuning.snapshots().stallMillis(),
                 seed -> Ledger.open(epoch, opening, seed));
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
@@ -148,7 +153,16 @@ public final class ExecutionNode implements NodeMachine {
         earlyWatches = new EarlyWatches();
         Supplier<Optional<Replica>> running = () -> Optional.ofNullable(replica);
         nodes = new NodeRouter(
-                host, epoch.timing(), chain, supply, attestor, stateSyncClient, repair, voidBatches, running);
+                host,
+                epoch.timing(),
+                chain,
+                supply,
+                attestor,
+                stateSyncClient,
+                repair,
+                history.repair(),
+                voidBatches,
+                running);
         clients = new ClientRouter(host.monitor(), earlyWatches, operators, chain.server(), chain.recovery(), running);
         ledgerStatus = new LedgerStatus(follower, archive, index, stateSyncClient, repair);
     }
@@ -160,10 +174,12 @@ public final class ExecutionNode implements NodeMachine {
             return;
         }
         chain.start();
+        history.start();
         load();
         host.clock().every(TICK_MILLIS, () -> {
             chain.tick();
             withReplica(this::tick);
+            history.tick(replica);
         });
     }
 
@@ -183,6 +199,7 @@ public final class ExecutionNode implements NodeMachine {
         voidBatches.enter(next.epoch());
         attestor.enter(next);
         repair.enter(next);
+        history.repair().enter(next);
         stateSyncClient.enter(next);
         withReplica(current -> current.enter(next));
         supply.enter(next.verifier());
@@ -227,7 +244,7 @@ public final class ExecutionNode implements NodeMachine {
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
-        return chain.status().amend(ledgerStatus.of(replica, lastHeight));
+        return history.amend(chain.status().amend(ledgerStatus.of(replica, lastHeight)));
     }
 
     /** Its predecessors will leave, so it must have the whole chain, every result and the key logs, as well as the state. */
@@ -308,6 +325,7 @@ public final class ExecutionNode implements NodeMachine {
         });
         replica = null;
         reader.stop();
+        history.checkpoints().onLedgerClosed();
         attestor.reset();
     }
 
@@ -332,6 +350,11 @@ public final class ExecutionNode implements NodeMachine {
         @Override
         public void logRestarted() {
             withReplica(Replica::onLogRestarted);
+        }
+
+        @Override
+        public void finished(LedgerHead head) {
+            withReplica(current -> history.checkpoints().ran(head, current.stateSyncServer()));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package granary.execution;
 
 import granary.execution.attest.Attestor;
+import granary.execution.catchup.FileRepair;
 import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
 import granary.execution.chain.EchoedChain;
@@ -27,6 +28,7 @@ record NodeRouter(
         Attestor attestor,
         StateSyncClient stateSyncClient,
         HistoryRepair repair,
+        FileRepair fileRepair,
         VoidBatchReporter voidBatches,
         Supplier<Optional<Replica>> replica) {
     void route(Peer sender, Message message) {
@@ -47,7 +49,10 @@ record NodeRouter(
                 chain.onAttested(peer, attestation.statement());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
-            case ExecutionMessage.ChunkAnswer chunk -> stateSyncClient.receive(peer, chunk);
+            case ExecutionMessage.ChunkAnswer chunk -> {
+                stateSyncClient.receive(peer, chunk);
+                fileRepair.receive(peer, chunk);
+            }
             default -> answer(peer, message);
         }
     }

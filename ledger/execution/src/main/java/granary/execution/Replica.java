@@ -13,6 +13,7 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.PackedTransactions;
+import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.ClientRequestHandler;
 import granary.execution.supply.ExecutionQueue;
@@ -51,6 +52,8 @@ final class Replica {
             Listener listener) {}
 
     interface Listener {
+        void finished(LedgerHead head);
+
         /** The block that was being applied will never be confirmed, and the ledger cannot undo it. */
         void unfinishedBlockLost();
 
@@ -285,6 +288,7 @@ final class Replica {
         updateTipTracker();
         clients.ran(block, source.finalization() != null);
         stateSyncServer.ran(block);
+        node.listener.finished(block.head());
         checkpointer.ran(block, source.finalization());
         host.monitor().count("results", block.record().results());
         if (!source.batches().isEmpty()) {

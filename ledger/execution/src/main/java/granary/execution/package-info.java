@@ -15,7 +15,8 @@
  *       with the block's finalization, make a seal.
  *   <li>{@code serve} hands clients their results, records and key logs, with Merkle proofs up to a seal.
  *   <li>{@code archive} keeps results and checkpoints on disk, and {@code catchup} gets them from peers by state sync
- *       when the node is far behind or its disk is empty.
+ *       when the node is far behind or its disk is empty. Closed volumes move into files, as {@link granary.protocol.rows}
+ *       describes, and a {@code checkpoint} file lets a replay start near the blocks that it needs.
  *   <li>{@code index}, if the operator opts in, keeps every entry, and serves feeds and statements from them.
  * </ol>
  *

@@ -2,6 +2,7 @@ package granary.ordering;
 
 import granary.ordering.chain.AbsentBlocks;
 import granary.ordering.chain.FinalizedChain;
+import granary.ordering.chain.OrdererHistory;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
@@ -42,7 +43,7 @@ public final class OrderingInventory {
 
     /** Reads the whole chain, and describes the first blocks that are absent although the node believes that it has them. */
     public static Optional<String> absentFrom(Disk disk) {
-        return AbsentBlocks.first(disk)
+        return AbsentBlocks.first(OrdererHistory.tiered(disk))
                 .map(gap -> "blocks %d to %d are absent".formatted(gap.fromHeight(), gap.throughHeight()));
     }
 }

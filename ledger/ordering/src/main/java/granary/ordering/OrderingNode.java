@@ -2,6 +2,7 @@ package granary.ordering;
 
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.ChainScrubber;
+import granary.ordering.chain.OrdererHistory;
 import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.WriteCoalescingDisk;
 import granary.ordering.consensus.NewcomerSync;
@@ -30,6 +31,7 @@ import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.Writes;
+import granary.protocol.rows.TieredDisk;
 import java.util.Optional;
 
 /**
@@ -38,7 +40,8 @@ import java.util.Optional;
  */
 public final class OrderingNode implements NodeMachine {
     private final Host host;
-    private final Disk disk;
+    private final TieredDisk disk;
+    private final OrdererHistory history;
     private final EvidenceStore evidenceStore;
     private final EvidenceServer evidence;
     private final BlockTree tree;
@@ -49,8 +52,9 @@ public final class OrderingNode implements NodeMachine {
 
     public OrderingNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
-        this.disk = new WriteCoalescingDisk(disk, host.clock());
+        this.disk = OrdererHistory.tiered(identity.genesis(), new WriteCoalescingDisk(disk, host.clock()));
         tree = BlockTree.on(this.disk, identity.epoch());
+        history = new OrdererHistory(identity.genesis(), host, this.disk, tree.chain());
         evidenceStore = new EvidenceStore(disk);
         evidence = new EvidenceServer(host, evidenceStore);
         server = new ChainServer(host, this.disk, tree.chain());
@@ -71,6 +75,7 @@ public final class OrderingNode implements NodeMachine {
     @Override
     public void start() {
         role.start();
+        history.start();
     }
 
     @Override
@@ -84,7 +89,7 @@ public final class OrderingNode implements NodeMachine {
 
     @Override
     public NodeStatus status() {
-        return role.status();
+        return history.amend(role.status());
     }
 
     @Override

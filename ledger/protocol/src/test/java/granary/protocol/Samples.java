@@ -212,6 +212,7 @@ public final class Samples {
                 new ExecutionMessage.ChunkRequest(4, new ChunkQuery.Results(2, 5)),
                 new ExecutionMessage.ChunkRequest(9, new ChunkQuery.Entries(2, 5, 0)),
                 new ExecutionMessage.ChunkRequest(12, new ChunkQuery.Uses(KeySamples.LOG, 5)),
+                new ExecutionMessage.ChunkRequest(13, new ChunkQuery.FilePart(1L << 32, 7)),
                 new ExecutionMessage.Chunk(4, 1, 2, Bytes.wrap(new byte[] {1, 2, 3})),
                 ExecutionMessage.Chunk.refusal(3),
                 new ExecutionMessage.ChunkBusy(3, 250),

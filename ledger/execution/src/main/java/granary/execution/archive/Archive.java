@@ -1,28 +1,36 @@
 package granary.execution.archive;
 
+import granary.execution.checkpoint.CheckpointFile;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.execution.ledger.register.LeafPatches;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import granary.protocol.limit.FairScheduler;
+import granary.protocol.message.ChunkQuery;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.register.RecordKey;
+import granary.protocol.rows.FileCatalogue;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.state.Attestation;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -48,6 +56,9 @@ public final class Archive {
     /** A task costs this much beyond what it reads. */
     private static final long TASK_COST_BYTES = 16 << 10;
 
+    /** How soon a read that met damaged rows is tried again. */
+    private static final long LOST_RETRY_MILLIS = 1000;
+
     private final Disk disk;
 
     private final Host host;
@@ -62,6 +73,7 @@ public final class Archive {
     private Epoch epoch;
     private ArchiveGaps gaps;
     private long checkpointHeight;
+    private long checkpointMillis;
 
     /** The archive holds nothing that cannot be computed again, so an empty one is simply a ledger at height 0. */
     public Archive(NodeIdentity identity, Host host, Disk disk) {
@@ -110,6 +122,27 @@ public final class Archive {
         return gaps;
     }
 
+    /** The height of the latest checkpoint, which is on disk before any later write. It is zero until a ledger is restored. */
+    public long checkpointHeight() {
+        return checkpointHeight;
+    }
+
+    long checkpointMillis() {
+        return checkpointMillis;
+    }
+
+    /** Returns a task that reads a part of a checkpoint file. It gives no bytes if the node has no such part. */
+    public Function<ArchiveReader, byte[]> checkpointPart(ChunkQuery.FilePart part) {
+        ImmutableFiles.Name name = CheckpointFile.nameAt(part.height());
+        Hash network = epoch.network();
+        return _ -> {
+            try (var file = new CheckpointFile(
+                    FileCatalogue.FILED.has(disk, name) ? disk.files().open(name) : null, network)) {
+                return file.part(part.number()).orElse(new byte[0]);
+            }
+        };
+    }
+
     /** Returns the highest gap, which is closed only if there is none. */
     public ArchiveGap gap() {
         return gaps.highest();
@@ -131,6 +164,7 @@ public final class Archive {
                 new LedgerRestorer(disk, blocks, epoch, opening, host.random().nextLong());
         restorer.restore(host.workers(), restored -> {
             checkpointHeight = restored.ledger().head().height();
+            checkpointMillis = restored.ledger().head().timeMillis();
             resumeKeyLogs(restored.ledger().register().keyLogHeads());
             done.accept(restored);
         });
@@ -156,9 +190,13 @@ public final class Archive {
         disk.write(new Writes(), written);
     }
 
-    /** Runs a task in the background, once it is sure to find everything that has been appended. */
+    /** Runs a task in the background, once it is sure to find everything that has been appended. If it meets damaged rows, it runs again until they have been repaired. */
     public <T> void query(Supplier<T> task, Consumer<T> done) {
-        disk.write(new Writes(), () -> host.workers().runInBackground(task, done));
+        disk.write(
+                new Writes(),
+                () -> host.workers()
+                        .runInBackground(
+                                () -> LostRowsException.unlessLost(task), orRetry(done, () -> query(task, done))));
     }
 
     /** Works as {@link #query} does, and also gives the callback the task's cost, so that a peer can be charged. */
@@ -171,11 +209,16 @@ public final class Archive {
      * a member has in flight.
      */
     public <T> void queryFor(ClientId client, Function<ArchiveReader, T> task, Consumer<T> done) {
-        FairScheduler.Job job = finished -> runMetered(task, (result, costBytes) -> {
-            finished.accept(costBytes);
-            done.accept(result);
-        });
+        FairScheduler.Job job = finished ->
+                runMetered(reader -> LostRowsException.unlessLost(() -> task.apply(reader)), (result, costBytes) -> {
+                    finished.accept(costBytes);
+                    orRetry(done, () -> queryFor(client, task, done)).accept(result);
+                });
         disk.write(new Writes(), () -> members.submit(client, job));
+    }
+
+    private <T> Consumer<Optional<T>> orRetry(Consumer<T> done, Runnable retry) {
+        return result -> result.ifPresentOrElse(done, () -> host.clock().after(LOST_RETRY_MILLIS, retry));
     }
 
     private <T> void runMetered(Function<ArchiveReader, T> task, ObjLongConsumer<T> done) {
@@ -194,6 +237,16 @@ public final class Archive {
     public void hold(long first, long last) {
         gaps = gaps.without(first, last);
         disk.write(new Writes().put(ArchiveTable.GAP.key(), gaps.encode()), () -> {});
+    }
+
+    /** Makes a gap of blocks that the disk has lost. They will be checked against the history through the last of them. */
+    void reopen(long first, HistoryFrontier through) {
+        var peaks = new Writes();
+        StoredBlocks.putPeaks(peaks, through);
+        disk.write(peaks, () -> {
+            gaps = gaps.with(new ArchiveGap(first - 1, through.size() + 1));
+            disk.write(new Writes().put(ArchiveTable.GAP.key(), gaps.encode()), () -> {});
+        });
     }
 
     /** Deletes earlier attempts at a snapshot, and returns the gap that this one leaves before any of it is filled. */
@@ -224,6 +277,7 @@ public final class Archive {
 
     void commit(Checkpoint checkpoint, Writes contents, Runnable durable) {
         checkpointHeight = checkpoint.head().height();
+        checkpointMillis = checkpoint.head().timeMillis();
         disk.sync(contents.put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode()), durable);
     }
 

@@ -6,6 +6,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,10 +48,12 @@ public record ArchiveGaps(List<ArchiveGap> open) implements Encodable {
         return open.stream().anyMatch(gap -> gap.touches(first, last));
     }
 
-    /** The gap must lie above all the others. */
+    /** The gap takes the place of whatever it overlaps. */
     ArchiveGaps with(ArchiveGap gap) {
-        return new ArchiveGaps(Stream.concat(open.stream(), Stream.of(gap))
+        List<ArchiveGap> others = isOpen(gap) ? without(gap.heldThrough() + 1, gap.heldFrom() - 1).open : open;
+        return new ArchiveGaps(Stream.concat(others.stream(), Stream.of(gap))
                 .filter(ArchiveGaps::isOpen)
+                .sorted(Comparator.comparingLong(ArchiveGap::heldThrough))
                 .toList());
     }
 

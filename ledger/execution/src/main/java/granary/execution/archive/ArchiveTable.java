@@ -36,6 +36,10 @@ enum ArchiveTable {
         this.tag = (byte) tag;
     }
 
+    int tag() {
+        return Byte.toUnsignedInt(tag);
+    }
+
     byte[] key(long... numbers) {
         ByteBuffer key = ByteBuffer.allocate(1 + numbers.length * Long.BYTES).put(tag);
         for (long number : numbers) {

@@ -35,12 +35,29 @@ public final class IdIndex {
     /** The runs of a bin that are read from the disk at a time. */
     private static final int RUNS_PER_SCAN = 64;
 
+    /** The bins of one span of id time. */
+    static final int BINS_PER_SPAN = 1 << SHARD_BITS;
+
     private final Timing timing;
+    private final long seed;
     private final KeyedHash keyedHash;
 
     IdIndex(Timing timing, long seed) {
         this.timing = timing;
+        this.seed = seed;
         keyedHash = new KeyedHash(seed);
+    }
+
+    static long firstBinAt(long idMillis) {
+        return (idMillis / BIN_MILLIS) << SHARD_BITS;
+    }
+
+    static long firstMillisOf(long bin) {
+        return (bin >> SHARD_BITS) * BIN_MILLIS;
+    }
+
+    long seed() {
+        return seed;
     }
 
     /** Indexes all the results of some consecutive blocks. */

@@ -12,6 +12,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Workers;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.state.BlockRecord;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -80,7 +81,8 @@ final class LedgerRestorer {
     }
 
     private static <T> T unlessMalformed(Supplier<T> step) {
-        return UnreadableDataException.unlessMalformed("the checkpoint does not hold together", step);
+        return UnreadableDataException.unlessMalformed(
+                "the checkpoint does not hold together", () -> LostRowsException.indispensable(step));
     }
 
     private KeyWindow keys(LedgerHead head, Register restored) {

@@ -3,6 +3,7 @@ package granary.execution.archive;
 import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.PackedResults;
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
@@ -14,6 +15,8 @@ import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +35,7 @@ public final class StoredBlocks {
 
     private final Disk disk;
 
-    StoredBlocks(Disk disk) {
+    public StoredBlocks(Disk disk) {
         this.disk = disk;
     }
 
@@ -63,6 +66,21 @@ public final class StoredBlocks {
         }
     }
 
+    Optional<BlockRecord> findRecord(long height) {
+        return find(ArchiveTable.RECORD.key(height), BlockRecord::read);
+    }
+
+    Optional<Hash> findSubtree(HistoryFrontier.Subtree subtree) {
+        return find(ArchiveTable.SUBTREE.key(subtree.lastHeight(), subtree.level()), Hash::read);
+    }
+
+    Optional<HistoryFrontier> findFrontier(long size) {
+        List<Hash> peaks = HistoryFrontier.peaksOf(size).stream()
+                .flatMap(peak -> findSubtree(peak).stream())
+                .toList();
+        return peaks.size() == Long.bitCount(size) ? Optional.of(new HistoryFrontier(size, peaks)) : Optional.empty();
+    }
+
     public BlockRecord record(long height) {
         return UnreadableDataException.decodeStored(require(ArchiveTable.RECORD.key(height)), BlockRecord::read);
     }
@@ -77,16 +95,25 @@ public final class StoredBlocks {
     }
 
     public PackedResults results(BlockRecord record) {
+        return findResults(record)
+                .orElseThrow(
+                        () -> new UnreadableDataException("results of height " + record.height() + " are missing"));
+    }
+
+    Optional<PackedResults> findResults(BlockRecord record) {
         var all = ByteBuffer.allocate(record.results() * Result.BYTES);
         while (all.hasRemaining()) {
-            byte[] page = require(ArchiveTable.RESULTS.key(record.height(), all.position() / PAGE_BYTES));
+            byte[] page = disk.get(ArchiveTable.RESULTS.key(record.height(), all.position() / PAGE_BYTES));
+            if (page == null) {
+                return Optional.empty();
+            }
             if (page.length != Math.min(PAGE_BYTES, all.remaining())) {
                 throw new UnreadableDataException(
                         "the results of height " + record.height() + " have the wrong length");
             }
             all.put(page);
         }
-        return new PackedResults(record.height(), Bytes.wrap(all.array()));
+        return Optional.of(new PackedResults(record.height(), Bytes.wrap(all.array())));
     }
 
     /** Returns one page of a block's results. Positions in it count from the start of the page. */
@@ -122,6 +149,10 @@ public final class StoredBlocks {
                 .stream()
                 .map(entry -> entry.decode(Attestation::readSigned))
                 .toList();
+    }
+
+    private <T> Optional<T> find(byte[] key, Function<LayoutReader, T> read) {
+        return Optional.ofNullable(disk.get(key)).map(stored -> UnreadableDataException.decodeStored(stored, read));
     }
 
     byte[] require(byte[] key) {

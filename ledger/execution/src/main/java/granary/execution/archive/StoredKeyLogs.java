@@ -18,10 +18,12 @@ import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.RecordKey;
+import granary.protocol.rows.LostRowsException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -111,7 +113,10 @@ public final class StoredKeyLogs {
         long high = (head.size() - 1) / KeyLogPage.ENTRIES;
         while (low < high) {
             long middle = (low + high + 1) / 2;
-            if (entry(head.key(), middle * KeyLogPage.ENTRIES).filter(isRecent).isPresent()) {
+            if (LostRowsException.unlessLost(() -> entry(head.key(), middle * KeyLogPage.ENTRIES))
+                    .flatMap(Function.identity())
+                    .filter(isRecent)
+                    .isPresent()) {
                 high = middle - 1;
             } else {
                 low = middle;

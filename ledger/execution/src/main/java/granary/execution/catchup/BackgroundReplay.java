@@ -22,6 +22,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
@@ -34,13 +35,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recomputes the results and entries that no peer serves, by replaying history from genesis on a second ledger. It has its own
+ * Recomputes the results and entries that no peer serves, by replaying history from a checkpoint or from genesis on a second ledger. It has its own
  * reader of the block log and execution queue, and works only on the background threads, so the executor goes on signing current
  * blocks.
  *
  * <p>It signs nothing and reports nothing to other layers. Each block must give the record that the archive has for it, or
  * in a gap, the hashes of history that the snapshot above it brought. Its ledger is not kept, so after a restart a new
- * replay begins at genesis and passes over the blocks that are held.
+ * replay begins again, and passes over the blocks that are held.
  */
 final class BackgroundReplay implements ExecutionQueue.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundReplay.class);
@@ -76,7 +77,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
             EchoedChain chain,
             Archive archive,
             EntryIndex index,
-            Supplier<Ledger> genesisLedger) {
+            Supplier<Ledger> startingLedger) {
         this.host = host;
         this.archive = archive;
         this.index = index;
@@ -84,8 +85,12 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         Host background = host.with(new InBackground(host.workers())).with(new OnlyBlames(host.monitor()));
         supply = new ExecutionQueue(verifier, background, evidenceStore, this);
         reader = chain.confirmedReader(background.workers(), supply, this::advance);
-        reader.seek(1);
-        host.workers().runInBackground(genesisLedger, this::goOnWith);
+        host.workers().runInBackground(startingLedger, this::startFrom);
+    }
+
+    /** Whether it has stored all that it will of the blocks through that height. */
+    boolean hasPassed(long last) {
+        return ledger != null && unheld.isEmpty() && height >= last;
     }
 
     long height() {
@@ -126,6 +131,16 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     @Override
     public void foundVoidBatch(Evidence.VoidBatch evidence) {}
 
+    private void startFrom(Ledger loaded) {
+        if (!closed) {
+            height = loaded.head().height();
+            LOG.info("No executor serves the history that this one lacks. Replaying for it from block {}.", height + 1);
+            host.monitor().count("checkpoint_files.replayed_from", Long.signum(height));
+            reader.seek(height + 1);
+            goOnWith(loaded);
+        }
+    }
+
     private void goOnWith(Ledger idle) {
         if (!closed) {
             ledger = idle;
@@ -165,13 +180,14 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         }
     }
 
-    /** Runs as a task. The result is empty if the block did not give what it gave when it was sealed. */
+    /** Runs as a task. The result is empty if the block did not give what it gave when it was sealed. Damaged rows contradict nothing. */
     private Optional<ExecutedBlock> run(Ledger idle, ReadyBlock block, boolean inGap) {
         StoredBlocks stored = archive.blocks();
         return Optional.of(idle.applyPacked(block.header(), block.batches()))
-                .filter(ran -> inGap
-                        ? !stored.contradicts(ran.height(), ran.completed())
-                        : ran.record().equals(stored.record(ran.height())));
+                .filter(ran -> LostRowsException.unlessLost(() -> inGap
+                                ? !stored.contradicts(ran.height(), ran.completed())
+                                : ran.record().equals(stored.record(ran.height())))
+                        .orElse(true));
     }
 
     private void onRan(Ledger idle, ExecutedBlock block) {

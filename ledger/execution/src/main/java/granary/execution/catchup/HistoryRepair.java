@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ public final class HistoryRepair {
     private final EchoedChain chain;
     private final Archive archive;
     private final EntryIndex index;
+    private final CheckpointKeeper checkpoints;
     private final long stallMillis;
     private final LongFunction<Ledger> genesisLedger;
     private @Nullable BackgroundReplay replay;
@@ -68,6 +70,7 @@ public final class HistoryRepair {
             EchoedChain chain,
             Archive archive,
             EntryIndex index,
+            CheckpointKeeper checkpoints,
             long stallMillis,
             LongFunction<Ledger> genesisLedger) {
         this.identity = identity;
@@ -76,6 +79,7 @@ public final class HistoryRepair {
         this.chain = chain;
         this.archive = archive;
         this.index = index;
+        this.checkpoints = checkpoints;
         this.stallMillis = stallMillis;
         this.genesisLedger = genesisLedger;
         tickMillis = host.clock().steadyMillis();
@@ -140,14 +144,16 @@ public final class HistoryRepair {
                 index.held().highestMissing(index.held().top()));
         if (lastMissing == 0) {
             stop();
+        } else if (replay != null && replay.hasPassed(lastMissing)) {
+            // What is still missing lies below the replay's checkpoint.
+            replay.close();
+            replay = null;
         } else if (replay != null) {
             replay.allowThrough(asking ? lastMissing : 0);
         } else if (waitedMillis > timeoutMillis(lastMissing)) {
-            LOG.info(
-                    "No executor serves the history that this one lacks. Replaying blocks 1 to {} for it.",
-                    lastMissing);
             host.monitor().count(archive.gap().isClosed() ? "index.replays" : "replays_from_genesis", 1);
             long layoutSeed = host.random().nextLong();
+            Supplier<Optional<Ledger>> nearest = checkpoints.loaderBelow(lastMissing, this::isHeld, layoutSeed);
             replay = new BackgroundReplay(
                     identity.verifier(),
                     host,
@@ -155,8 +161,13 @@ public final class HistoryRepair {
                     chain,
                     archive,
                     index,
-                    () -> genesisLedger.apply(layoutSeed));
+                    () -> nearest.get().orElseGet(() -> genesisLedger.apply(layoutSeed)));
         }
+    }
+
+    private boolean isHeld(long height) {
+        return !archive.gaps().touches(height, height)
+                && (!index.isKept() || index.held().has(height));
     }
 
     private long timeoutMillis(long blocks) {

@@ -43,6 +43,13 @@ final class KeyLogBackfill {
                 .toList();
     }
 
+    /** Returns the download of just the page that ends on this frontier. */
+    DownloadQueue.Download onePage(RecordKey.OfKeyLog log, MerkleFrontier trusted) {
+        var wanted = new ChunkQuery.Uses(log, trusted.size());
+        return stored -> fetcher.fetch(
+                wanted, answer -> check(answer, wanted, trusted), page -> archive.store(page.writes, stored));
+    }
+
     private void fill(KeyLogHead head, long first, long last, Runnable stored) {
         StoredKeyLogs logs = archive.keyLogs();
         archive.query(

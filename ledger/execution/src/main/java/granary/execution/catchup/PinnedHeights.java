@@ -161,7 +161,7 @@ final class PinnedHeights {
         });
     }
 
-    private void release(Peer peer) {
+    void release(Peer peer) {
         Pin pin = pins.remove(peer);
         if (pin != null && pin.filter != null) {
             stored.delete(pin.id);

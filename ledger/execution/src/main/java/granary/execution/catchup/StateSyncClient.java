@@ -10,6 +10,7 @@ import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.ChunkAnswer;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.rows.LostRowsException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -195,7 +196,9 @@ public final class StateSyncClient {
                 }
             }
             case FillingIndex() -> {
-                if (!isNearTip() || index.held().missing() == 0) {
+                if (!isNearTip()
+                        || index.held().missing() == 0
+                        || !archive.gap().isClosed()) {
                     stop();
                 }
             }
@@ -243,7 +246,8 @@ public final class StateSyncClient {
         } else if (!archive.gap().isClosed() && (isNearTip() || listener.isAtTip())) {
             // A node that only just keeps pace may never come nearer, and it counts as faulty until the gap is filled.
             enter(new Refilling());
-            refill(archive.blocks().frontier(archive.gap().heldFrom() - 1));
+            refill(LostRowsException.indispensable(
+                    () -> archive.blocks().frontier(archive.gap().heldFrom() - 1)));
         } else if (index.held().missing() > 0 && isNearTip()) {
             long through = Math.min(listener.height(), index.held().top());
             enter(new FillingIndex());

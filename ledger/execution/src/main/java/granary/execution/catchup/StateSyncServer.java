@@ -10,6 +10,7 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.ledger.register.PageCopy;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.limit.SharedRate;
@@ -22,6 +23,7 @@ import granary.protocol.request.Priority;
 import granary.protocol.request.Responder;
 import granary.protocol.request.Responder.Asked;
 import granary.protocol.request.Responder.Reply;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
 import java.nio.ByteBuffer;
@@ -48,6 +50,9 @@ public final class StateSyncServer {
     private static final long BEHIND_MILLIS = 250;
     /** The largest answer. */
     private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
+
+    /** The pin for this node's own checkpoint file is held under a name that no requester can have. */
+    private static final Peer OWN_PIN = NodeId.ordering(0);
 
     private final Host host;
     private final Archive archive;
@@ -83,6 +88,18 @@ public final class StateSyncServer {
                 requester,
                 asked -> asked.request() == request,
                 part -> part instanceof Chunk chunk && chunk.request() == request);
+    }
+
+    /** Answers this node itself, and checks the answer in the same task. A missing answer is empty. */
+    <T> void answerOwn(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
+        Function<ArchiveReader, byte[]> task = taskFor(OWN_PIN, wanted);
+        archive.queryMetered(
+                reader -> check.apply(task == null ? new byte[0] : task.apply(reader)),
+                (checked, _) -> done.accept(checked));
+    }
+
+    void releaseOwn() {
+        pins.release(OWN_PIN);
     }
 
     public void ran(ExecutedBlock block) {
@@ -137,10 +154,19 @@ public final class StateSyncServer {
 
     /** Returns a task that makes the answer, or null if this node does not hold what is wanted. */
     private @Nullable Function<ArchiveReader, byte[]> taskFor(Peer requester, ChunkQuery wanted) {
+        Function<ArchiveReader, byte[]> read = readFor(requester, wanted);
+        return read == null
+                ? null
+                : reader ->
+                        LostRowsException.unlessLost(() -> read.apply(reader)).orElse(new byte[0]);
+    }
+
+    private @Nullable Function<ArchiveReader, byte[]> readFor(Peer requester, ChunkQuery wanted) {
         SealedHead latest = sealed;
         return switch (wanted) {
             case ChunkQuery.Head() -> latest == null ? null : _ -> latest.encode();
             case ChunkQuery.Page page -> windBack(requester, page);
+            case ChunkQuery.FilePart part -> archive.checkpointPart(part);
             case ChunkQuery.Entries entries -> index.isKept() ? index.slicesFor(entries) : null;
             case ChunkQuery.Uses uses ->
                 uses.size() <= archive.sizeOf(uses.log())

@@ -9,6 +9,7 @@ import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.follow.serve.RecentBlocks;
 import granary.protocol.follow.serve.ServedChain;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Volumes;
 import granary.protocol.mark.VoteMarker;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -16,6 +17,7 @@ import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -35,6 +37,7 @@ final class BlockLog implements ServedChain {
 
     private final Disk disk;
     private final Hash firstDigest;
+    private final Volumes volumes;
     private final VoteMarker marker;
     private final Runnable onSynced;
     private final RecentBlocks recent = new RecentBlocks();
@@ -64,6 +67,7 @@ final class BlockLog implements ServedChain {
         this.disk = disk;
         this.onSynced = onSynced;
         firstDigest = BlockHeader.first(epoch).digest();
+        volumes = epoch.genesis().volumes();
         marker = new VoteMarker(disk, host.random().nextLong());
         Optional<LogState> found = LogState.storedOn(disk);
         LogState state = found.orElseGet(() -> firstState(checkpoint.get()));
@@ -145,6 +149,11 @@ final class BlockLog implements ServedChain {
     /** Whether the log's block of that height is known, and is confirmed. */
     boolean isConfirmed(long height) {
         return height <= confirmedHeight && !gap.contains(height);
+    }
+
+    /** Whether that height is in a closed volume, whose lost blocks are fetched again. */
+    boolean isClosed(long height) {
+        return volumes.lastHeight(volumes.of(height)) < confirmedHeight;
     }
 
     /** Returns null unless the digest is in memory. */
@@ -248,8 +257,16 @@ final class BlockLog implements ServedChain {
 
     /** The disk holds the gap's blocks from this one up. */
     void linkDownTo(BlockHeader lowest) {
-        boolean closes = lowest.height() == gap.fromHeight() && lowest.parent().equals(digest(lowest.height() - 1));
+        // If the disk has lost the block below the gap, that one will be fetched by this block's hash of it.
+        boolean closes = lowest.height() == gap.fromHeight()
+                && lowest.parent().equals(Objects.requireNonNullElse(digest(lowest.height() - 1), lowest.parent()));
         gap = closes ? LogGap.NONE : new LogGap(gap.fromHeight(), lowest.height() - 1, lowest.parent());
+        changed = true;
+    }
+
+    /** Takes confirmed blocks that the disk has lost as the gap, which must be closed. */
+    void reopen(long fromHeight, BlockHeader above) {
+        gap = new LogGap(fromHeight, above.height() - 1, above.parent());
         changed = true;
     }
 

@@ -170,6 +170,10 @@ public final class EchoedChain {
         return recovery;
     }
 
+    public ClosedLog closedLog() {
+        return new ClosedLog(log);
+    }
+
     public LogStatus status() {
         return status;
     }

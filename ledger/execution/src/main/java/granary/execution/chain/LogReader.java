@@ -67,6 +67,10 @@ public final class LogReader {
         reading = true;
         workers.run(() -> readFrom(stored, from), blocks -> {
             reading = false;
+            if (blocks.isEmpty() && log.isClosed(from)) {
+                // The block is being repaired, and a later call will find it.
+                return;
+            }
             if (from == nextHeight && restarts == log.restarts()) {
                 add(blocks);
             }

@@ -65,7 +65,11 @@ final class AccountIndex {
         return held.without(segmented);
     }
 
+    /** A block that has been fetched again after damage may be in a segment already. */
     void add(BlockAccounts block) {
+        if (segmented.has(block.height())) {
+            return;
+        }
         buffered.put(block.height(), block);
         bufferedEntries += block.entries();
         view = null;

@@ -21,6 +21,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.state.BlockRecord;
 import java.util.Arrays;
 import java.util.List;
@@ -156,6 +157,12 @@ public final class EntryIndex {
         });
     }
 
+    /** Takes blocks whose entries the disk has lost out of those that are held, so that they are fetched again. */
+    void lose(long first, long last) {
+        held = held.without(first, last);
+        hold(List.of(), () -> {});
+    }
+
     /** Returns a task that makes the answer for another indexer. */
     public Function<ArchiveReader, byte[]> slicesFor(ChunkQuery.Entries wanted) {
         return reader -> unlessMalformed(() -> {
@@ -197,10 +204,13 @@ public final class EntryIndex {
         steps.add(done -> host.workers()
                 .run(
                         () -> unlessMalformed(() -> Arrays.stream(heights)
-                                .mapToObj(pages::accountsOf)
+                                .mapToObj(height -> LostRowsException.unlessLost(() -> pages.accountsOf(height)))
                                 .toList()),
                         blocks -> {
-                            blocks.forEach(buffer::add);
+                            for (int i = 0; i < heights.length; i++) {
+                                long height = heights[i];
+                                blocks.get(i).ifPresentOrElse(buffer::add, () -> lose(height, height));
+                            }
                             done.run();
                         }));
     }

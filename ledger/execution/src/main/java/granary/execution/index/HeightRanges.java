@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A set of heights, as rising spans that do not touch. Each snapshot leaves one hole, so there are few. */
 public record HeightRanges(List<Span> spans) implements Encodable {
@@ -53,6 +54,15 @@ public record HeightRanges(List<Span> spans) implements Encodable {
         all.add(joined);
         spans.stream().filter(span -> span.first > joined.last).forEach(all::add);
         return new HeightRanges(all);
+    }
+
+    HeightRanges without(long first, long last) {
+        return new HeightRanges(spans.stream()
+                .flatMap(span -> Stream.of(
+                        new Span(span.first, Math.min(span.last, first - 1)),
+                        new Span(Math.max(span.first, last + 1), span.last)))
+                .filter(span -> span.first <= span.last)
+                .toList());
     }
 
     /**

@@ -15,8 +15,11 @@ import granary.protocol.follow.serve.RecentBlocks;
 import granary.protocol.follow.serve.ServedChain;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.rows.ClosedChain;
+import granary.protocol.rows.FileCatalogue;
 import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
@@ -210,9 +213,13 @@ public final class FinalizedChain implements ServedChain {
     /** Drops the blocks above a recovery's base. If the chain does not hold the base, nothing is kept of it. */
     private void dropWhatLost(BlockHeader opening) {
         Block base = block(opening.height() - 1);
-        head = base != null && opening.follows(base.header()) ? base.header() : BlockHeader.first(epoch);
+        Block kept = base != null && opening.follows(base.header()) ? base : null;
+        if (kept != null && FileCatalogue.FILED.has(disk, fileOf(opening.height()))) {
+            kept = block(firstInFileOf(opening.height()) - 1);
+        }
+        head = kept == null ? BlockHeader.first(epoch) : kept.header();
         long keptHeight = head.height();
-        var writes = new Writes();
+        Writes writes = FileCatalogue.FILED.removeFrom(new Writes(), fileOf(keptHeight + 1));
         for (OrderingTable table :
                 List.of(OrderingTable.FINAL_BLOCKS, OrderingTable.FINALIZATIONS, OrderingTable.GAPS)) {
             writes.deleteRange(table.key(keptHeight + 1), table.key(Long.MAX_VALUE));
@@ -308,17 +315,25 @@ public final class FinalizedChain implements ServedChain {
     /** Notes that blocks which were once stored are absent. The gap takes in any that lie within it. */
     void reopen(Gap absent) {
         var writes = new Writes();
+        openOverOthers(absent, writes);
+        disk.write(writes, () -> {});
+    }
+
+    private void openOverOthers(Gap absent, Writes writes) {
         Map<Long, Gap> within = gaps.subMap(absent.fromHeight(), absent.above().height());
         within.keySet().forEach(height -> writes.delete(OrderingTable.GAPS.key(height)));
         within.clear();
         open(absent, writes);
-        disk.write(writes, () -> {});
     }
 
     /** A finalization may be of a block that a recovery gave up. */
     private boolean holds(BlockHeader header) {
         Block block = block(header.height());
         return block != null && block.header().equals(header);
+    }
+
+    boolean lacksAny(long first, long last) {
+        return gaps.values().stream().anyMatch(gap -> gap.fromHeight() <= last && gap.throughHeight() >= first);
     }
 
     boolean mayBeMissing(BlockHeader header) {
@@ -348,9 +363,24 @@ public final class FinalizedChain implements ServedChain {
         long height = below.height();
         unwritten.remove(height);
         writes.delete(OrderingTable.FINAL_BLOCKS.key(height)).delete(OrderingTable.FINALIZATIONS.key(height));
-        Map.Entry<Long, Gap> lower = gaps.lowerEntry(height);
-        boolean adjoins = lower != null && lower.getValue().above().height() == height;
-        open(new Gap(adjoins ? lower.getKey() : height, lowest), writes);
+        long fromHeight = height;
+        if (FileCatalogue.FILED.has(disk, fileOf(height))) {
+            FileCatalogue.FILED.remove(writes, fileOf(height));
+            fromHeight = firstInFileOf(height);
+        }
+        Map.Entry<Long, Gap> lower = gaps.lowerEntry(fromHeight);
+        boolean adjoins = lower != null && lower.getValue().above().height() >= fromHeight;
+        openOverOthers(new Gap(adjoins ? lower.getKey() : fromHeight, lowest), writes);
+    }
+
+    /** A file in which any block has lost is given up whole. */
+    private long firstInFileOf(long height) {
+        return epoch.genesis().volumes().firstHeight(fileOf(height).number());
+    }
+
+    private ImmutableFiles.Name fileOf(long height) {
+        return new ImmutableFiles.Name(
+                ClosedChain.KIND, epoch.genesis().volumes().of(height));
     }
 
     private void open(Gap gap, Writes writes) {

@@ -26,6 +26,8 @@ public enum OrderingTable {
     FINAL_BLOCKS(7),
     FINALIZATIONS(8),
     GAPS(9),
+    /** The length of a volume, if it is not the standard one, for whoever inspects the disk. */
+    VOLUME_BLOCKS(14),
     /** The height that the scrubber's current pass has reached. */
     SCRUBBED(10),
     /** The view of each pending block that has left memory, by its digest. */

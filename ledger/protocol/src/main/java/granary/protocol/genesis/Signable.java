@@ -24,6 +24,8 @@ public interface Signable extends Encodable {
         /** A claim on payment keys, which grants none of the member's other powers. */
         CLAIMS(11),
         CHARTER(12),
+        /** An auditor's note in its own checkpoint. */
+        AUDITED(24),
         READY(13),
         ADDRESS(14),
         OPENING_ECHO(15),
@@ -47,6 +49,7 @@ public interface Signable extends Encodable {
                         GENESIS,
                         DESCRIPTION,
                         LINK,
+                        AUDITED,
                         CLAIMS,
                         CHARTER,
                         READY,

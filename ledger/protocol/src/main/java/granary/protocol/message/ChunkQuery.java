@@ -24,6 +24,7 @@ public sealed interface ChunkQuery extends Encodable {
             case 4 -> new Results(in.i64(), in.i64());
             case 9 -> new Entries(in.i64(), in.i64(), in.i32());
             case 12 -> new Uses(RecordKey.OfKeyLog.read(in), in.i64());
+            case 13 -> new FilePart(in.i64(), in.i32());
             default -> throw new MalformedException("unknown kind of chunk");
         };
     }
@@ -94,6 +95,18 @@ public sealed interface ChunkQuery extends Encodable {
         @Override
         public void write(LayoutWriter out) {
             out.u8(9).i64(first).i64(last).i32(slice);
+        }
+    }
+
+    /** Asks for a part of the checkpoint file of that height. Part 0 is the ledger's head. */
+    record FilePart(long height, int number) implements ChunkQuery {
+        public FilePart {
+            MalformedException.require(height > 0 && number >= 0, "no such part of a checkpoint");
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(13).i64(height).i32(number);
         }
     }
 

@@ -37,13 +37,23 @@ public record EntrySlice(long height, int number, MerklePath path, PackedEntries
      * slice is that block's.
      */
     public StoredSlice checkedAgainst(BlockRecord block) {
+        return StoredSlice.of(
+                height, number, new StoredSlice.Hashes(path, verifiedTree(block).level(PAGE_LEVEL)), entries, 0);
+    }
+
+    /** Throws {@link MalformedException} unless the slice is that block's. */
+    public void requireOf(BlockRecord block) {
+        var _ = verifiedTree(block);
+    }
+
+    private EntryTree verifiedTree(BlockRecord block) {
         var tree = new EntryTree(entries);
         MalformedException.require(
                 height == block.height()
                         && path.proves(tree.root(), number, countIn(block), block.entriesRoot())
                         && entries.count() == Math.min(MAX_ENTRIES, block.entries() - number * MAX_ENTRIES),
                 "the entries are not those of the block");
-        return StoredSlice.of(height, number, new StoredSlice.Hashes(path, tree.level(PAGE_LEVEL)), entries, 0);
+        return tree;
     }
 
     @Override

@@ -12,6 +12,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.port.Disk;
+import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.ProvenEntry;
 import granary.protocol.state.Result;
@@ -88,6 +89,14 @@ public final class PageReader {
         siblings.addAll(above.tree.path(inSlice).siblings());
         siblings.addAll(above.hashes.path().siblings());
         return new ProvenEntry(entry, index, new MerklePath(siblings));
+    }
+
+    /** Whether all the rows of one of the block's slices are stored. */
+    public boolean hasSlice(BlockRecord block, int number) {
+        int endPage = Math.min((number + 1) * EntrySlice.PAGES, Math.ceilDiv(block.entries(), EntrySlice.PAGE_ENTRIES));
+        return disk.get(IndexTable.SLICE.key(block.height(), number)) != null
+                && IntStream.range(number * EntrySlice.PAGES, endPage)
+                        .allMatch(page -> disk.get(IndexTable.PAGE.key(block.height(), page)) != null);
     }
 
     /** Returns nothing if the slice is not stored, or if the block has no such slice. */

@@ -1,10 +1,12 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.chain.Block;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Disk;
+import granary.protocol.rows.FileCatalogue;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that a node reports itself ready only when it is, because an operator then wipes the next node. When an
@@ -112,7 +115,13 @@ final class TruthfulReadiness implements Observer {
     }
 
     static void checkHoldsChain(OneChain chain, SimNode orderer, long throughHeight) {
-        List<Disk.Entry> entries = orderer.disk().copy().entries();
+        Disk disk = orderer.disk().inspect();
+        List<Bytes> entries = Stream.concat(
+                        orderer.disk().files().durable().entrySet().stream()
+                                .filter(file -> FileCatalogue.FILED.has(disk, file.getKey()))
+                                .map(file -> file.getValue().bytes()),
+                        orderer.disk().copy().entries().stream().map(Disk.Entry::value))
+                .toList();
         int from = 0;
         for (long height = 1; height <= throughHeight; height++) {
             Block block = chain.block(height);
@@ -120,8 +129,7 @@ final class TruthfulReadiness implements Observer {
             int start = from;
             from = IntStream.range(0, entries.size())
                     .map(offset -> (start + offset) % entries.size())
-                    .filter(at -> DiskSearch.holds(
-                            new byte[0], entries.get(at).value().array(), encoded))
+                    .filter(at -> DiskSearch.holds(new byte[0], entries.get(at).array(), encoded))
                     .findFirst()
                     .orElseThrow(
                             () -> new Violation(orderer + " is ready without having synced block " + block.height()));

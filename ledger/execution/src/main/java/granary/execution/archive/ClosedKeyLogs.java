@@ -1,0 +1,182 @@
+package granary.execution.archive;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleFrontier;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Writes;
+import granary.protocol.register.RecordKey;
+import granary.protocol.rows.ClosedRows;
+import granary.protocol.rows.FileCatalogue;
+import granary.protocol.rows.RowCheck;
+import granary.protocol.rows.RowLayout;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * The entries of the key logs that have left the window. A file has consecutive pages of one log. The subtrees over them stay in
+ * the database, and each page is checked against those.
+ */
+public final class ClosedKeyLogs implements ClosedRows {
+    public static final String KIND = "keys";
+
+    /** A file of a key log has a page for each this many blocks of a volume. */
+    private static final int VOLUME_BLOCKS_PER_PAGE = 128;
+
+    /** A file's number is its log's times this, plus its place in the log. */
+    private static final long FILES_PER_LOG = 1_000_000_000;
+
+    /** Fetches pages of a log into the database, each given by the frontier at its end. */
+    public interface PageFetcher {
+        void fetch(RecordKey.OfKeyLog log, List<MerkleFrontier> ends);
+    }
+
+    /** A run's key has its log's number, and then the index after its last entry. */
+    record Layout(Hash label, long entriesPerFile) implements RowLayout {
+        static Layout of(Genesis genesis) {
+            return new Layout(
+                    genesis.network(),
+                    (long) Math.ceilDiv(genesis.volumes().blocks(), VOLUME_BLOCKS_PER_PAGE) * KeyLogPage.ENTRIES);
+        }
+
+        @Override
+        public String kind() {
+            return KIND;
+        }
+
+        @Override
+        public List<Integer> tables() {
+            return List.of(ArchiveTable.KEY_USES.tag());
+        }
+
+        @Override
+        public long numberOf(byte[] key) {
+            return RowLayout.numberIn(key, 0) * FILES_PER_LOG
+                    + Math.clamp((RowLayout.numberIn(key, 1) - 1) / entriesPerFile, 0, FILES_PER_LOG - 1);
+        }
+
+        @Override
+        public byte[] firstKey(int table, long number) {
+            return ArchiveTable.KEY_USES.key(number / FILES_PER_LOG, firstIndex(number) + 1);
+        }
+
+        long firstIndex(long number) {
+            return number % FILES_PER_LOG * entriesPerFile;
+        }
+
+        long endIndex(long number) {
+            return firstIndex(number) + entriesPerFile;
+        }
+    }
+
+    private final Archive archive;
+    private final Layout layout;
+    private final long windowMillis;
+    private final PageFetcher fetcher;
+
+    public ClosedKeyLogs(Genesis genesis, Archive archive, PageFetcher fetcher) {
+        this.archive = archive;
+        this.fetcher = fetcher;
+        layout = Layout.of(genesis);
+        windowMillis = genesis.timing().idWindowMillis();
+    }
+
+    public static RowLayout layout(Genesis genesis) {
+        return Layout.of(genesis);
+    }
+
+    @Override
+    public RowLayout layout() {
+        return layout;
+    }
+
+    /** Each log has its own newest file, so no one number divides the closed ones from the others. */
+    @Override
+    public long closedBelow() {
+        return 0;
+    }
+
+    @Override
+    public boolean hasClosedRows() {
+        return archive.keyLogHeads().stream().anyMatch(head -> head.size() > layout.entriesPerFile);
+    }
+
+    @Override
+    public boolean holds(long number) {
+        return archive.sizeOf(logOf(number)) > layout.endIndex(number);
+    }
+
+    /** A start reads back to the last page that begins before the window, which must therefore come after this file. */
+    @Override
+    public Predicate<Disk> dueness(long number) {
+        long afterMillis = archive.checkpointMillis() - windowMillis;
+        ArchiveGap gap = archive.gap();
+        return rows -> {
+            var logs = new StoredKeyLogs(rows);
+            return FileCatalogue.FILED.has(rows, layout.nameOf(number))
+                    || (logs.entry(logOf(number), layout.endIndex(number))
+                                    .filter(next -> next.timeMillis() <= afterMillis)
+                                    .isPresent()
+                            && (gap.isClosed()
+                                    || logs.entry(logOf(number), layout.firstIndex(number))
+                                            .filter(first -> gap.endsBefore(first.height()))
+                                            .isPresent()));
+        };
+    }
+
+    @Override
+    public RowCheck check(long number) {
+        return new PageWalk(number);
+    }
+
+    private static RecordKey.OfKeyLog logOf(long number) {
+        int log = (int) (number / FILES_PER_LOG);
+        return new RecordKey.OfKeyLog(log >> Byte.SIZE, KeyLog.ALL.get(log & 0xff));
+    }
+
+    private final class PageWalk implements RowCheck {
+        private final RecordKey.OfKeyLog log;
+        private final long end;
+        private final List<MerkleFrontier> lost = new ArrayList<>();
+        private long next;
+
+        PageWalk(long number) {
+            log = logOf(number);
+            next = layout.firstIndex(number);
+            end = layout.endIndex(number);
+        }
+
+        @Override
+        public boolean step(Disk rows, Writes recomputed) {
+            var logs = new StoredKeyLogs(rows);
+            MerkleFrontier before = frontier(logs, next);
+            MerkleFrontier after = frontier(logs, next + KeyLogPage.ENTRIES);
+            logs.entries(log, next, after.size())
+                    .ifPresentOrElse(
+                            uses -> MalformedException.require(
+                                    uses.appendTo(before).equals(after), "the entries are not those of the key log"),
+                            () -> lost.add(after));
+            next = after.size();
+            return next < end;
+        }
+
+        @Override
+        public boolean foundAll() {
+            return lost.isEmpty();
+        }
+
+        @Override
+        public void repair(long damagedFrom) {
+            fetcher.fetch(log, lost);
+        }
+
+        private MerkleFrontier frontier(StoredKeyLogs logs, long size) {
+            return logs.frontier(log, size)
+                    .orElseThrow(() -> new MalformedException("a subtree of the key log is missing"));
+        }
+    }
+}

@@ -1,0 +1,260 @@
+package granary.execution.catchup;
+
+import granary.execution.checkpoint.CheckpointFile;
+import granary.execution.checkpoint.CheckpointWalk;
+import granary.execution.ledger.Ledger;
+import granary.execution.ledger.history.LedgerHead;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.message.ChunkQuery;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.Writes;
+import granary.protocol.rows.DamagedFiles;
+import granary.protocol.rows.FileCatalogue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a checkpoint file for the last block of every 128th volume, and for every opening block. It writes one as the block
+ * runs. One that it has missed or that is damaged comes from the peers, once more than f of them name the same head.
+ */
+public final class CheckpointKeeper {
+    /** The volumes between two checkpoint files. */
+    public static final int PERIOD_VOLUMES = 128;
+
+    /** How long the peers have to name a missing checkpoint's head. */
+    private static final long SURVEY_MILLIS = 4000;
+
+    /** The least pause between two searches for missing checkpoints. */
+    private static final long REST_MILLIS = 10_000;
+
+    /** The pause is longer by this much for each checkpoint that the peers did not supply, as for those before an upgrade. */
+    private static final long REST_PER_FAILURE_MILLIS = 20_000;
+
+    /** How soon this node's own archive is asked again for a part that it lacked. */
+    private static final long RETRY_MILLIS = 1000;
+
+    private final Host host;
+    private final Disk disk;
+    private final DamagedFiles damaged;
+    private final ChunkFetcher fetcher;
+    private final NavigableSet<Long> filed = new TreeSet<>();
+    private final Set<Long> triedRepairs = new TreeSet<>();
+    private Epoch epoch;
+    private @Nullable CheckpointBuild writing;
+    private @Nullable CheckpointBuild fetching;
+    private boolean surveying;
+
+    /** The search goes on below this height. */
+    private long searchedFrom = Long.MAX_VALUE;
+
+    private int failures;
+    private long restUntilMillis;
+
+    CheckpointKeeper(Epoch epoch, Host host, Disk disk, DamagedFiles damaged, ChunkFetcher fetcher) {
+        this.epoch = epoch;
+        this.host = host;
+        this.disk = disk;
+        this.damaged = damaged;
+        this.fetcher = fetcher;
+        damaged.watch(CheckpointFile.KIND);
+        FileCatalogue.FILED
+                .between(disk, CheckpointFile.KIND, 0, Long.MAX_VALUE, Integer.MAX_VALUE)
+                .forEach(name -> filed.add(name.number()));
+    }
+
+    /** Answers of two committees must not add up, so a survey that is under way comes to nothing. */
+    void enter(Epoch next) {
+        epoch = next;
+        if (surveying) {
+            fetcher.reset();
+        }
+    }
+
+    /** The server is that of the ledger which has just run this block. */
+    public void ran(LedgerHead head, StateSyncServer server) {
+        long height = head.height();
+        if ((height % periodBlocks() == 0 || head.header().isOpening()) && writing == null && !isSound(height)) {
+            writing = new CheckpointBuild(
+                    host,
+                    disk.files(),
+                    epoch,
+                    head,
+                    (_, wanted, done) -> readOwn(server, height, wanted, done),
+                    published -> {
+                        writing = null;
+                        server.releaseOwn();
+                        onEnded(height, published, "checkpoint_files.written");
+                    });
+            writing.start();
+        }
+    }
+
+    /** A closed ledger must not stay in memory for a file that it can no longer supply. */
+    public void onLedgerClosed() {
+        if (writing != null) {
+            writing.abandon();
+        }
+    }
+
+    /** Looks for the next checkpoint to fetch, at or below the ledger's height. */
+    public void search(long ledgerHeight) {
+        if (writing != null || fetching != null || surveying) {
+            return;
+        }
+        for (long height : damaged.numbersOf(CheckpointFile.KIND)) {
+            if (triedRepairs.add(height)) {
+                survey(height);
+                return;
+            }
+        }
+        if (host.clock().steadyMillis() < restUntilMillis) {
+            return;
+        }
+        searchedFrom = Math.min(searchedFrom, ledgerHeight + 1);
+        do {
+            long below = searchedFrom - 1;
+            searchedFrom = Math.max(
+                    below - below % periodBlocks(),
+                    epoch.ofHeight(below).start().height());
+        } while (searchedFrom > 0 && filed.contains(searchedFrom));
+        if (searchedFrom > 0) {
+            survey(searchedFrom);
+        } else {
+            restUntilMillis = host.clock().steadyMillis() + REST_MILLIS + failures * REST_PER_FAILURE_MILLIS;
+            searchedFrom = Long.MAX_VALUE;
+            failures = 0;
+            triedRepairs.clear();
+        }
+    }
+
+    /**
+     * Returns a task that loads the highest sound checkpoint below that height which the test accepts. It gives nothing if there
+     * is none.
+     */
+    Supplier<Optional<Ledger>> loaderBelow(long height, LongPredicate accepted, long layoutSeed) {
+        List<Long> candidates = filed.headSet(height, false).descendingSet().stream()
+                .filter(accepted::test)
+                .toList();
+        Epoch known = epoch;
+        return () -> candidates.stream()
+                .flatMap(candidate -> load(known, candidate, layoutSeed).stream())
+                .findFirst();
+    }
+
+    private Optional<Ledger> load(Epoch known, long height, long layoutSeed) {
+        try (CheckpointFile file = open(known, height)) {
+            return unlessMalformed(() -> file.load(known, layoutSeed, _ -> {}));
+        }
+    }
+
+    private long periodBlocks() {
+        return (long) PERIOD_VOLUMES * epoch.genesis().volumes().blocks();
+    }
+
+    private boolean isSound(long height) {
+        return filed.contains(height) && !damaged.numbersOf(CheckpointFile.KIND).contains(height);
+    }
+
+    private void readOwn(
+            StateSyncServer server, long height, CheckpointWalk.Wanted wanted, Consumer<CheckpointWalk.Checked> done) {
+        if (writing != null && writing.height() == height && !writing.isAbandoned()) {
+            server.answerOwn(
+                    wanted.query(),
+                    answer -> unlessMalformed(() -> wanted.check().apply(answer)),
+                    part -> part.ifPresentOrElse(
+                            done, () -> host.clock().after(RETRY_MILLIS, () -> readOwn(server, height, wanted, done))));
+        }
+    }
+
+    /** The head of a file that this node has listed needs nobody's word. */
+    private void survey(long height) {
+        surveying = true;
+        Clock.Timer timeout = host.clock().after(SURVEY_MILLIS, () -> {
+            surveying = false;
+            failures++;
+            fetcher.reset();
+        });
+        Consumer<LedgerHead> vouched = fetcher.takeUnlessReset(head -> {
+            surveying = false;
+            timeout.cancel();
+            fetcher.reset();
+            fetch(head);
+        });
+        var named = new ArrayList<LedgerHead>();
+        int faults = epoch.execution().faults();
+        fetcher.survey(new ChunkQuery.FilePart(height, 0), CheckpointFile::decodeHead, head -> {
+            named.add(head);
+            if (head.height() == height && Collections.frequency(named, head) > faults) {
+                vouched.accept(head);
+            }
+        });
+        if (filed.contains(height)) {
+            readOlder(height, 0, CheckpointFile::decodeHead, own -> own.ifPresent(vouched));
+        }
+    }
+
+    private void fetch(LedgerHead head) {
+        long height = head.height();
+        CheckpointBuild.Source source = (number, wanted, done) -> readOlder(
+                height,
+                number,
+                wanted.check(),
+                fetcher.takeUnlessReset(own -> own.ifPresentOrElse(
+                        done, () -> fetcher.fetch(new ChunkQuery.FilePart(height, number), wanted.check(), done))));
+        fetching = new CheckpointBuild(host, disk.files(), epoch, head, source, published -> {
+            fetching = null;
+            failures += published ? 0 : 1;
+            fetcher.reset();
+            onEnded(height, published, "checkpoint_files.fetched");
+        });
+        fetching.start();
+    }
+
+    /** Reads a part of the file that is being replaced, or that has outlived a lost database. */
+    private <T> void readOlder(long height, int number, Function<byte[], T> check, Consumer<Optional<T>> done) {
+        Epoch known = epoch;
+        host.workers()
+                .runInBackground(
+                        () -> {
+                            try (CheckpointFile file = open(known, height)) {
+                                return file.part(number).flatMap(part -> unlessMalformed(() -> check.apply(part)));
+                            }
+                        },
+                        done);
+    }
+
+    private CheckpointFile open(Epoch known, long height) {
+        return new CheckpointFile(disk.files().open(CheckpointFile.nameAt(height)), known.network());
+    }
+
+    private void onEnded(long height, boolean published, String metric) {
+        if (published) {
+            filed.add(height);
+            triedRepairs.remove(height);
+            disk.write(
+                    damaged.onFiled(CheckpointFile.nameAt(height), new Writes()),
+                    () -> host.monitor().count(metric, 1));
+        }
+    }
+
+    private static <T> Optional<T> unlessMalformed(Supplier<T> step) {
+        try {
+            return Optional.of(step.get());
+        } catch (MalformedException e) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package granary.execution.chain;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.rows.ClosedChain;
+import granary.protocol.rows.VolumeLayout;
+import java.util.Optional;
+
+/** Lets the block log's confirmed volumes be filed, and takes the blocks that a file has lost as the log's gap. */
+public final class ClosedLog implements ClosedChain.Owner {
+    private final BlockLog log;
+
+    ClosedLog(BlockLog log) {
+        this.log = log;
+    }
+
+    public static VolumeLayout layout(Genesis genesis) {
+        return ClosedChain.layout(
+                genesis.network(),
+                genesis.volumes(),
+                LogTable.BLOCKS.key()[0],
+                LogTable.FINALIZATIONS.key()[0]);
+    }
+
+    public long missingBlocks() {
+        return log.gap().blocks();
+    }
+
+    @Override
+    public long closedHeight() {
+        return log.synced().map(LogState::confirmedHeight).orElse(0L);
+    }
+
+    @Override
+    public boolean holds(ClosedChain.Span heights) {
+        return highestGap()
+                .filter(gap -> gap.first() <= heights.last() && gap.last() >= heights.first())
+                .isEmpty();
+    }
+
+    @Override
+    public Optional<ClosedChain.Span> highestGap() {
+        return Optional.of(log.gap())
+                .filter(gap -> !gap.isClosed())
+                .map(gap -> new ClosedChain.Span(gap.fromHeight(), gap.throughHeight()));
+    }
+
+    @Override
+    public void reopen(long fromHeight, BlockHeader above) {
+        if (log.gap().isClosed()) {
+            log.reopen(fromHeight, above);
+            log.sync();
+        }
+    }
+
+    @Override
+    public void linkDownTo(BlockHeader lowest) {
+        log.linkDownTo(lowest);
+        log.sync();
+    }
+}

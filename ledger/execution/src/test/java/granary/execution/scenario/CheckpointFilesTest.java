@@ -1,0 +1,140 @@
+package granary.execution.scenario;
+
+import static granary.execution.scenario.Payers.BUSY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.execution.catchup.CheckpointKeeper;
+import granary.execution.ledger.ExecutedBlock;
+import granary.execution.ledger.history.LedgerHead;
+import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
+import granary.protocol.message.ChunkQuery;
+import granary.protocol.message.ExecutionMessage.Chunk;
+import granary.protocol.message.ExecutionMessage.ChunkRequest;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.SimFiles;
+import granary.testbed.sim.SimNetwork;
+import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Slow
+class CheckpointFilesTest {
+    private static final int PERIOD = CheckpointKeeper.PERIOD_VOLUMES;
+
+    private final AgedLayer aged = new AgedLayer(1, 3);
+    private final ExecutionLayer layer = aged.layer;
+    private final SimNode node = aged.node;
+
+    @Test
+    void aDamagedOrMissedCheckpointComesFromThePeersExactlyAsTheyWroteIt() {
+        Name name = aged.awaitFile("checkpoints");
+        assertThat(name.number()).isEqualTo(PERIOD);
+        SimFiles.Contents written = contents(node, name);
+        assertThat(layer.executors()).allMatch(peer -> contents(peer, name).equals(written));
+
+        node.disk().files().rot(name, 0);
+        aged.awaitMetric(node, "checkpoint_files.fetched", 1);
+        assertThat(contents(node, name)).isEqualTo(written);
+
+        node.wipe();
+        aged.awaitMetric(node, "checkpoint_files.fetched", 2);
+        assertThat(contents(node, name)).isEqualTo(written);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPowerCutWhileOneIsWrittenLeavesNoneOrAWholeOneAndThePeersMakeItGood(SimFiles.Step step) {
+        aged.world.runUntil(() -> node.height() == PERIOD);
+        node.disk().files().crashAt(step);
+        aged.world.runUntil(() -> !node.isUp());
+        assertThat(node.monitor().metric("checkpoint_files.written")).isZero();
+        node.start();
+
+        Name name = aged.awaitFile("checkpoints");
+
+        assertThat(contents(node, name)).isEqualTo(contents(layer.executor(1), name));
+    }
+
+    @Test
+    void oneLiarsWordForAHeadIsNotTaken() {
+        Name name = aged.awaitFile("checkpoints");
+        aged.world.runFor(20_000);
+        LedgerHead truth = layer.blockAt(PERIOD).head();
+        var forged = Bytes.wrap(new LedgerHead(truth.header(), truth.state(), Hash.ZERO, truth.history()).encode());
+        Set<Long> forHeads = new HashSet<>();
+        SimNode liar = layer.executor(1);
+        SimNetwork.Rule onlyTheLiar = aged.world
+                .links()
+                .drop(envelope -> envelope.message() instanceof ChunkRequest(long request, ChunkQuery.FilePart part)
+                        && part.number() == 0
+                        && forHeads.add(request)
+                        && !envelope.to().equals(liar));
+        layer.corrupt(
+                liar,
+                envelope -> envelope.message() instanceof Chunk chunk && forHeads.contains(chunk.request())
+                        ? new Chunk(chunk.request(), 0, 1, forged)
+                        : envelope.message());
+
+        // Without batches it cannot run the old blocks, and write the file itself.
+        SimNetwork.Rule noBatches = aged.world
+                .links()
+                .drop(envelope -> envelope.to().equals(node) && envelope.carries(StorageMessage.Pieces.class));
+        node.wipe();
+        aged.awaitMetric(node, "snapshot.adopted", 1);
+        noBatches.lift();
+        aged.world.runFor(20_000);
+
+        assertThat(forHeads).isNotEmpty();
+        assertThat(node.disk().files().durable().containsKey(name))
+                .as("%s", node.monitor().counts())
+                .isFalse();
+
+        onlyTheLiar.lift();
+        aged.awaitMetric(node, "checkpoint_files.fetched", 1);
+        assertThat(contents(node, name)).isEqualTo(contents(layer.executor(2), name));
+    }
+
+    /** The lost block repeats an id and a key from before the checkpoint, so it needs both windows. */
+    @Test
+    void resultsThatEveryExecutorHasLostAreReplayedFromTheNearestCheckpoint() {
+        aged.world.runUntil(() -> layer.chain.tip().height() == 2 * PERIOD - 3);
+        long sinceMillis = layer.chain.tip().timeMillis();
+        Transaction repeated = layer.transfer(3, 4, 9);
+        layer.order(repeated, aged.payers.note(BUSY, sinceMillis, 77));
+        aged.world.runUntil(() -> layer.chain.tip().height() == 2 * PERIOD + 4);
+        ExecutedBlock lost = layer.order(repeated, aged.payers.note(BUSY, sinceMillis, 77), layer.transfer(5, 6, 1));
+        assertThat(lost.results().count()).isEqualTo(2);
+        assertThat(lost.results().get(0).outcome()).isEqualTo(Outcome.KEY_TAKEN);
+        aged.world.runFor(20_000);
+
+        loseEverywhere(lost.height());
+
+        assertThat(node.monitor().metric("index.replayed_blocks")).isEqualTo(5);
+
+        loseEverywhere(PERIOD + 7, aged.earlyHeight);
+        assertThat(node.monitor().metric("index.replayed_blocks")).isEqualTo(5 + 7 + aged.earlyHeight);
+        assertThat(node.monitor().metric("checkpoint_files.replayed_from")).isEqualTo(2);
+    }
+
+    private void loseEverywhere(long... heights) {
+        for (SimNode executor : layer.executors()) {
+            LongStream.of(heights).forEach(height -> executor.disk().files().remove(new Name("results", height - 1)));
+        }
+        layer.awaitState(node, NodeStatus.State.REFILLING);
+        layer.executors().forEach(aged::assertHoldsEverything);
+    }
+
+    private static SimFiles.Contents contents(SimNode executor, Name name) {
+        return executor.disk().files().durable().get(name);
+    }
+}

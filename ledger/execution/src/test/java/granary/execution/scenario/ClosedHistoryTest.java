@@ -1,0 +1,236 @@
+package granary.execution.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.genesis.Volumes;
+import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.port.Writes;
+import granary.protocol.rows.RowLayout;
+import granary.testbed.sim.SimDisk;
+import granary.testbed.sim.SimFiles;
+import granary.testbed.sim.SimNetwork;
+import granary.testbed.sim.SimNode;
+import granary.testkit.Slow;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Slow
+class ClosedHistoryTest {
+    private static final int VOLUME_BLOCKS = 8;
+    private static final int KEYS_FOR_A_FILE = KeyLogPage.ENTRIES + 1;
+    private static final int RESULTS = 6;
+
+    @Test
+    void closedVolumesLeaveTheDatabaseAndAreStillServed() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, KEYS_FOR_A_FILE);
+        aged.world.runFor(40_000);
+
+        for (int table : List.of(5, RESULTS, 7, 22, 23, 33, 34)) {
+            assertThat(RowLayout.numberIn(aged.earlyKey(table), 0))
+                    .as("the lowest height in table %d", table)
+                    .isGreaterThan(aged.node.height() - 90);
+        }
+        assertThat(AgedLayer.listed(aged.node, "ids")).isNotEmpty();
+        assertThat(AgedLayer.listed(aged.node, "keys")).hasSize(1);
+        assertThat(aged.layer.inquirer(2).rootsOf(aged.node).subList(0, 100))
+                .map(root -> root.statement().height())
+                .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
+        aged.assertHoldsEverything(aged.node);
+
+        aged.node.wipe();
+        aged.assertHoldsEverything(aged.node);
+        assertThat(aged.layer.executors()).allMatch(node -> node.monitor().metric("history.files_damaged") == 0);
+    }
+
+    /** F18. Nobody reads the file, so only the scrubber can find the damage. */
+    @ParameterizedTest
+    @ValueSource(strings = {"chain", "results", "entries", "ids", "keys", "attestations"})
+    void aBadSectorOrAMissingFileCostsTheRepairOfThatFileAlone(String kind) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, kind.equals("keys") ? KEYS_FOR_A_FILE : 3);
+        Name file = aged.awaitFile(kind);
+        SimFiles files = aged.node.disk().files();
+        List<Runnable> faults = List.of(() -> files.rot(file, 0), () -> files.rot(file, -1), () -> files.remove(file));
+
+        for (int done = 0; done < faults.size(); done++) {
+            faults.get(done).run();
+            aged.awaitMetric(aged.node, "history.files_repaired", done + 1);
+
+            assertThat(files.hasRot()).isFalse();
+            assertThat(files.durable()).containsKey(file);
+            aged.assertHoldsEverything(aged.node);
+        }
+        assertThat(aged.node.monitor().metric("history.files_damaged")).isEqualTo(faults.size());
+        assertThat(aged.node.monitor().metric("snapshot.adopted")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"results", "ids", "keys"})
+    void aClientThatMeetsTheDamageFirstWaitsAndGetsTheTrueAnswer(String kind) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, kind.equals("keys") ? KEYS_FOR_A_FILE : 3);
+        Name file = aged.awaitFile(kind);
+        aged.world.runFor(3000);
+        aged.node.restart();
+        aged.layer.awaitReady();
+
+        aged.node.disk().files().rot(file, -1);
+
+        aged.assertAnswersForTheEarlyBlocks(aged.node);
+        aged.awaitMetric(aged.node, "history.files_repaired", 1);
+    }
+
+    /** F18. */
+    @Test
+    void aRefillThatMeetsDamageOnEveryPeerMakesNoneOfThemLoseItsDatabase() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.world.runFor(40_000);
+        for (int peer = 1; peer < 4; peer++) {
+            for (String kind : List.of("chain", "results", "entries")) {
+                aged.layer.executor(peer).disk().files().rot(new Name(kind, peer), -1);
+            }
+        }
+
+        aged.node.wipe();
+
+        for (SimNode peer : aged.layer.executors().subList(1, 4)) {
+            aged.awaitMetric(peer, "history.files_repaired", 3);
+            assertThat(peer.monitor().metric("snapshot.adopted")).isZero();
+        }
+        aged.layer.executors().forEach(aged::assertHoldsEverything);
+    }
+
+    @Test
+    void theLossOfEveryFileShowsInTheStatusAcrossARestartWithATimeToFinish() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, KEYS_FOR_A_FILE);
+        aged.world.runFor(40_000);
+        SimNetwork.Rule alone = aged.layer.partLedgers(
+                List.of(aged.node), aged.layer.executors().subList(1, 4));
+
+        List.copyOf(aged.node.disk().files().durable().keySet())
+                .forEach(aged.node.disk().files()::remove);
+        aged.layer.awaitState(aged.node, NodeStatus.State.REFILLING);
+        aged.world.runFor(2000);
+        aged.node.restart();
+
+        assertThat(aged.world.reaches(aged.node::isReady, 5000)).isFalse();
+        assertThat(aged.node.height()).isGreaterThan(aged.layer.chain.tip().height() - 5);
+        assertThat(aged.node.status().detail()).contains("it is repairing", "results ");
+        alone.lift();
+        aged.world.runUntil(
+                () -> aged.node.status().detail().matches(".*lacks \\d+ files of history, about \\d+ \\w+ to go"));
+        aged.assertHoldsEverything(aged.node);
+        assertThat(aged.node.monitor().metric("snapshot.adopted")).isZero();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPowerCutAtAnyStepOfFilingOrRepairLosesNothing(SimFiles.Step step) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.awaitFile("ids");
+        SimFiles files = aged.node.disk().files();
+
+        for (String kind : List.of("chain", "results", "entries", "ids")) {
+            files.rot(aged.awaitFile(kind), 0);
+            for (int cut = 0; cut < 4; cut++) {
+                files.crashAt(step);
+                aged.world.runUntil(() -> !aged.node.isUp());
+                aged.node.start();
+                aged.world.runFor(aged.world.random().nextInt(2500));
+            }
+        }
+
+        aged.world.pollUntil(() -> "the repairs", () -> !files.hasRot());
+        aged.assertHoldsEverything(aged.node);
+    }
+
+    @Test
+    void aDraftThatTheDeviceToreIsNeverPublished() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        for (int torn = 0; torn < 12; torn++) {
+            aged.node.disk().files().tearNextDraft();
+            assertThat(aged.world.reaches(aged.node.disk().files()::hasRot, 2000))
+                    .isFalse();
+        }
+
+        aged.awaitFile("ids");
+        aged.assertHoldsEverything(aged.node);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"old, old", "old, new", "new, old", "none, new"})
+    void theDatabaseAndTheFilesMayBeRolledBackTogetherOrApart(String database, String files) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.awaitFile("ids");
+        SimDisk.Copy old = aged.node.disk().copy();
+        // The id index has another seed after this.
+        aged.node.wipe();
+        aged.world.runFor(30_000);
+        Map<String, SimDisk.Copy> copies =
+                Map.of("old", old, "new", aged.node.disk().copy(), "none", SimDisk.Copy.EMPTY);
+
+        aged.node.rollBack(new SimDisk.Copy(
+                copies.get(database).entries(), copies.get(files).files()));
+
+        aged.layer.awaitReady();
+        aged.assertAnswersForTheEarlyBlocks(aged.node);
+        aged.assertHoldsEverything(aged.node);
+    }
+
+    /** Without room for files, history piles up in the database as it did before there were any. */
+    @ParameterizedTest
+    @ValueSource(ints = {RESULTS, 22, 34})
+    void damageThatConversionMeetsInTheDatabaseCostsOnlyThoseBlocks(int table) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.node.disk().files().setRoom(0);
+        aged.world.runFor(30_000);
+        assertThat(aged.node.disk().files().durable()).isEmpty();
+
+        aged.node.disk().rot(aged.earlyKey(table));
+        aged.node.disk().files().setRoom(Long.MAX_VALUE);
+
+        aged.awaitMetric(aged.node, "history.files_repaired", 1);
+        aged.assertHoldsEverything(aged.node);
+        assertThat(aged.node.monitor().metric("snapshot.adopted")).isZero();
+    }
+
+    @Test
+    void falseRowsWithSoundChecksumsRaiseAnAlarmAndAreKept() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.world.runFor(1000);
+        byte[] key = aged.earlyKey(RESULTS);
+        byte[] altered = aged.node.disk().inspect().get(key);
+        altered[0] ^= 1;
+        aged.node.markFaulty();
+
+        aged.node.disk().tamper(new Writes().put(key, altered));
+        aged.world.runFor(25_000);
+
+        assertThat(aged.node.monitor().metric("alarm.wrong_file")).isPositive();
+        assertThat(aged.node.disk().durableValue(key)).isEqualTo(altered);
+        assertThat(AgedLayer.listed(aged.node, "results"))
+                .isNotEmpty()
+                .noneMatch(
+                        name -> name.number() == aged.world.genesis().volumes().of(aged.earlyHeight));
+    }
+
+    /** F18. */
+    @Test
+    void theScrubberFindsDamageInTheLiveDatabaseThatNobodyReads() {
+        var aged = new AgedLayer(Volumes.STANDARD.blocks(), 3);
+        aged.layer.setLoad(0);
+        aged.world.runFor(1000);
+
+        aged.node.disk().rot(aged.earlyKey(RESULTS));
+
+        aged.world.runUntil(() -> !aged.node.disk().hasRot(), 130_000);
+        aged.world.runUntil(aged.node::isUp);
+        aged.assertHoldsEverything(aged.node);
+    }
+}

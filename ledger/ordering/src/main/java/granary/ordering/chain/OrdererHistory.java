@@ -1,0 +1,113 @@
+package granary.ordering.chain;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Volumes;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskHeader;
+import granary.protocol.port.Host;
+import granary.protocol.port.Writes;
+import granary.protocol.rows.ClosedChain;
+import granary.protocol.rows.ClosedHistory;
+import granary.protocol.rows.HistoryStatus;
+import granary.protocol.rows.TieredDisk;
+import granary.protocol.rows.VolumeLayout;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps an orderer's closed volumes in files, scrubs them and repairs them. An orderer sees no seals, so it files what has been
+ * final for a batch's lifetime, and {@link FinalizedChain} gives up a whole file if one of its blocks loses after all.
+ */
+public final class OrdererHistory implements ClosedChain.Owner {
+    /** How often the time that a repair will take is estimated again. */
+    private static final long STATUS_MILLIS = 1000;
+
+    private final Host host;
+    private final FinalizedChain chain;
+    private final long batchLifetimeMillis;
+    private final ClosedHistory closed;
+    private final HistoryStatus status;
+
+    public OrdererHistory(Genesis genesis, Host host, TieredDisk disk, FinalizedChain chain) {
+        this.host = host;
+        this.chain = chain;
+        batchLifetimeMillis = genesis.timing().batchLifetimeMillis();
+        closed = new ClosedHistory(
+                host, disk, List.of(new ClosedChain(layout(genesis.network(), genesis.volumes()), disk, this)));
+        status = new HistoryStatus(host, genesis.volumes(), closed.damaged(), List.of(ClosedChain.KIND));
+    }
+
+    /** Returns the disk through which all the orderer's parts must read. */
+    public static TieredDisk tiered(Genesis genesis, Disk database) {
+        if (!genesis.volumes().equals(volumesOf(database))) {
+            database.write(
+                    OrderingTable.VOLUME_BLOCKS.putNumber(
+                            new Writes(), genesis.volumes().blocks()),
+                    () -> {});
+        }
+        return new TieredDisk(database).with(layout(genesis.network(), genesis.volumes()));
+    }
+
+    /** Returns the same for a stopped node, whose genesis may not be at hand. */
+    public static Disk tiered(Disk database) {
+        return DiskHeader.ownerOf(database)
+                .<Disk>map(owner -> new TieredDisk(database).with(layout(owner.network(), volumesOf(database))))
+                .orElse(database);
+    }
+
+    public void start() {
+        closed.start();
+        host.clock().every(STATUS_MILLIS, () -> status.update(chain.missingBlocks()));
+    }
+
+    public NodeStatus amend(NodeStatus own) {
+        return status.amend(own);
+    }
+
+    @Override
+    public long closedHeight() {
+        return chain.writtenHeight();
+    }
+
+    /** A start reads the blocks whose batches may not have expired. */
+    @Override
+    public long keptAfterMillis() {
+        return chain.head().timeMillis() - batchLifetimeMillis;
+    }
+
+    @Override
+    public boolean holds(ClosedChain.Span heights) {
+        return !chain.lacksAny(heights.first(), heights.last());
+    }
+
+    @Override
+    public Optional<ClosedChain.Span> highestGap() {
+        return chain.highestGap().map(gap -> new ClosedChain.Span(gap.fromHeight(), gap.throughHeight()));
+    }
+
+    @Override
+    public void reopen(long fromHeight, BlockHeader above) {
+        chain.reopen(new FinalizedChain.Gap(fromHeight, above));
+    }
+
+    @Override
+    public void linkDownTo(BlockHeader lowest) {
+        chain.highestGap().ifPresent(gap -> reopen(gap.fromHeight(), lowest));
+    }
+
+    private static Volumes volumesOf(Disk database) {
+        long blocks = OrderingTable.VOLUME_BLOCKS.number(database);
+        return blocks == 0 ? Volumes.STANDARD : new Volumes(Math.toIntExact(blocks));
+    }
+
+    private static VolumeLayout layout(Hash network, Volumes volumes) {
+        return ClosedChain.layout(
+                network,
+                volumes,
+                OrderingTable.FINAL_BLOCKS.key()[0],
+                OrderingTable.FINALIZATIONS.key()[0]);
+    }
+}

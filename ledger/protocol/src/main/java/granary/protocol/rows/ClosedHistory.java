@@ -1,0 +1,156 @@
+package granary.protocol.rows;
+
+import granary.protocol.port.Host;
+import granary.protocol.port.Writes;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node's closed history in files. It works on one file at a time, of each kind in turn, and runs the scrubbers. */
+public final class ClosedHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(ClosedHistory.class);
+
+    /** How often a node that has nothing to file looks again. */
+    private static final long IDLE_MILLIS = 1000;
+
+    /** A file that could not be finished is left alone for so many times as long as the attempt took. */
+    private static final int REST_FACTOR = 10;
+
+    /** Rows that have proven false are checked again after this long. */
+    private static final long WRONG_REST_MILLIS = 3_600_000;
+
+    private final Host host;
+    private final TieredDisk disk;
+    private final List<ClosedRows> kinds;
+    private final DamagedFiles damaged;
+    private final List<FilingQueue> queues;
+    private boolean filedInRound;
+
+    /** The disk must already have each kind's layout. */
+    public ClosedHistory(Host host, TieredDisk disk, List<ClosedRows> kinds) {
+        this.host = host;
+        this.disk = disk;
+        this.kinds = kinds;
+        damaged = new DamagedFiles(disk, host.monitor());
+        queues = kinds.stream()
+                .map(kind -> new FilingQueue(host, disk, kind, damaged))
+                .toList();
+    }
+
+    public void start() {
+        exchangeWithReaders();
+        new CatalogueScrubber(host, disk.database(), damaged).start();
+        new DatabaseScrubber(host, disk).start();
+        host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
+        host.clock().after(IDLE_MILLIS, () -> takeTurn(0));
+    }
+
+    public DamagedFiles damaged() {
+        return damaged;
+    }
+
+    private void exchangeWithReaders() {
+        for (ClosedRows kind : kinds) {
+            FiledRows rows = disk.rowsOf(kind.layout());
+            rows.closeBelow(kind.closedBelow());
+            damaged.add(rows.takeSuspects());
+        }
+    }
+
+    private void takeTurn(int turn) {
+        if (turn == queues.size()) {
+            host.clock().after(filedInRound ? 0 : IDLE_MILLIS, () -> takeTurn(0));
+            filedInRound = false;
+            return;
+        }
+        FilingQueue queue = queues.get(turn);
+        Runnable next = () -> takeTurn(turn + 1);
+        queue.next(chosen -> chosen.ifPresentOrElse(job -> begin(queue, job, next), next));
+    }
+
+    /** What the layer says it holds may still be on its way to the disk. */
+    private void begin(FilingQueue queue, FilingJob job, Runnable next) {
+        long beganMillis = host.clock().steadyMillis();
+        disk.write(
+                new Writes(),
+                () -> advance(job, () -> {
+                    long restMillis =
+                            Math.max(IDLE_MILLIS, REST_FACTOR * (host.clock().steadyMillis() - beganMillis));
+                    conclude(queue, job, restMillis, next);
+                }));
+    }
+
+    /** Each slice is followed by as long a pause, so filing takes half of one background thread at most. */
+    private void advance(FilingJob job, Runnable ended) {
+        long beganMillis = host.clock().steadyMillis();
+        host.workers().runInBackground(job::runSlice, recomputed -> {
+            Runnable goOn = () -> advance(job, ended);
+            if (job.ending().isPresent()) {
+                ended.run();
+            } else if (recomputed.changes().isEmpty()) {
+                host.clock().after(host.clock().steadyMillis() - beganMillis, goOn);
+            } else {
+                disk.write(recomputed, goOn);
+            }
+        });
+    }
+
+    private void conclude(FilingQueue queue, FilingJob job, long restMillis, Runnable next) {
+        long number = job.name().number();
+        FilingJob.Ending ending = job.ending().orElseThrow();
+        if (ending == FilingJob.Ending.FILED && stands(job)) {
+            commit(job, next);
+            return;
+        }
+        if (ending == FilingJob.Ending.NOT_DUE && job.purpose() == FilingJob.Purpose.FILE) {
+            queue.passOver(number, chosen -> chosen.ifPresentOrElse(later -> begin(queue, later, next), next));
+            return;
+        }
+        queue.rest(number, ending == FilingJob.Ending.WRONG ? WRONG_REST_MILLIS : restMillis);
+        switch (ending) {
+            case INCOMPLETE -> {
+                if (stands(job)) {
+                    damaged.add(List.of(job.name()));
+                    job.check().repair(queue.damagedFrom(number));
+                }
+            }
+            case DAMAGED -> damaged.add(List.of(job.name()));
+            case WRONG -> {
+                host.monitor().count("alarm.wrong_file", 1);
+                LOG.error(
+                        "The rows of {} pass their checksums and are false: {}. They are kept. Report this.",
+                        job.name(),
+                        job.problem());
+            }
+            case NO_ROOM -> host.monitor().warn("The disk has no room for another file of closed history");
+            case FILED, NOT_DUE, POSTPONED -> {}
+        }
+        next.run();
+    }
+
+    private static boolean stands(FilingJob job) {
+        return (job.purpose() == FilingJob.Purpose.ADOPT
+                        || job.kind().holds(job.name().number()))
+                && job.check().stillHolds();
+    }
+
+    private void commit(FilingJob job, Runnable next) {
+        RowLayout layout = job.kind().layout();
+        long number = job.name().number();
+        disk.rowsOf(layout).onReplaced();
+        // Damage that was met in the old file must not be charged to the new one.
+        exchangeWithReaders();
+        Writes writes = damaged.onFiled(job.name(), new Writes());
+        layout.tables()
+                .forEach(table ->
+                        writes.deleteRange(layout.firstKey(table, number), layout.firstKey(table, number + 1)));
+        filedInRound = true;
+        host.monitor().count("history.files_filed", 1);
+        disk.write(writes.append(job.check().keptRows()), () -> {
+            if (job.purpose() == FilingJob.Purpose.ADOPT && job.check().stillHolds()) {
+                job.kind().onAdopted(number);
+            }
+            next.run();
+        });
+    }
+}

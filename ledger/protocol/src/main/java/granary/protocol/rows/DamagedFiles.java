@@ -1,0 +1,77 @@
+package granary.protocol.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.port.Monitor;
+import granary.protocol.port.Writes;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The files that await repair. They are listed on disk too, so that a restart does not make a node seem intact. */
+public final class DamagedFiles {
+    private final Disk disk;
+    private final Monitor monitor;
+    private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
+
+    DamagedFiles(Disk disk, Monitor monitor) {
+        this.disk = disk;
+        this.monitor = monitor;
+    }
+
+    /** Files of other kinds are ignored, as an index's are once it has been turned off. */
+    public void watch(String kind) {
+        var numbers = new TreeSet<Long>();
+        FileCatalogue.DAMAGED
+                .between(disk, kind, 0, Long.MAX_VALUE, Integer.MAX_VALUE)
+                .forEach(name -> numbers.add(name.number()));
+        byKind.put(kind, numbers);
+    }
+
+    public NavigableSet<Long> numbersOf(String kind) {
+        return Collections.unmodifiableNavigableSet(byKind.getOrDefault(kind, Collections.emptyNavigableSet()));
+    }
+
+    public int count() {
+        return byKind.values().stream().mapToInt(Set::size).sum();
+    }
+
+    /** Names the highest file of each kind. */
+    public List<Name> examples() {
+        return byKind.entrySet().stream()
+                .filter(kind -> !kind.getValue().isEmpty())
+                .map(kind -> new Name(kind.getKey(), kind.getValue().last()))
+                .toList();
+    }
+
+    public void add(List<Name> names) {
+        var writes = new Writes();
+        for (Name name : names) {
+            Set<Long> numbers = byKind.get(name.kind());
+            if (numbers != null && numbers.add(name.number())) {
+                FileCatalogue.DAMAGED.add(writes, name);
+            }
+        }
+        if (!writes.changes().isEmpty()) {
+            monitor.count("history.files_damaged", writes.changes().size());
+            monitor.warn(
+                    "A part of closed history is damaged or missing. The node repairs it from its peers; check the disk");
+            disk.write(writes, () -> {});
+        }
+    }
+
+    /** Adds to the writes that the file is there, and sound. */
+    public Writes onFiled(Name name, Writes writes) {
+        if (requireNonNull(byKind.get(name.kind())).remove(name.number())) {
+            monitor.count("history.files_repaired", 1);
+            FileCatalogue.DAMAGED.remove(writes, name);
+        }
+        return FileCatalogue.FILED.add(writes, name);
+    }
+}

@@ -1,0 +1,224 @@
+package granary.protocol.rows;
+
+import granary.protocol.codec.MalformedException;
+import granary.protocol.limit.MeteredDisk;
+import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work on one file, which runs as a series of tasks and changes nothing in the database. It examines a damaged file, or
+ * tries to adopt one that is already there. Then it copies the rows, syncs them, reads them back, checks them and publishes.
+ */
+final class FilingJob {
+    /** One task of filing reads about this much. */
+    private static final int SLICE_BYTES = 1 << 20;
+
+    enum Purpose {
+        FILE,
+        REPAIR,
+        /** The layer lacks some of the rows, so only a file that is already there will do. */
+        ADOPT
+    }
+
+    enum Ending {
+        /** The file is durable, and has passed the check. */
+        FILED,
+        /** The check has missed some rows. */
+        INCOMPLETE,
+        /** Some of the rows that were to be copied are damaged. */
+        DAMAGED,
+        /** The rows have sound checksums, and are false. */
+        WRONG,
+        NO_ROOM,
+        NOT_DUE,
+        /** Another file must be repaired first, the draft was torn, or there was nothing to adopt. */
+        POSTPONED
+    }
+
+    private final TieredDisk disk;
+    private final ClosedRows kind;
+    private final RowLayout layout;
+    private final ImmutableFiles.Name name;
+    private final Purpose purpose;
+    private final List<RowFile> opened = new ArrayList<>();
+    private ImmutableFiles.@Nullable Draft draft;
+    private Runnable step;
+    private boolean adopting;
+    private boolean olderIsDamaged;
+    private RowCheck check = RowCheck.NONE;
+    private Writes recomputed = new Writes();
+    private long sliceBytes;
+    private @Nullable Ending ending;
+    private String problem = "";
+
+    FilingJob(TieredDisk disk, ClosedRows kind, long number, Purpose purpose) {
+        this.disk = disk;
+        this.kind = kind;
+        this.purpose = purpose;
+        layout = kind.layout();
+        name = layout.nameOf(number);
+        Predicate<Disk> dueness = kind.dueness(number);
+        step = () -> begin(dueness.test(disk));
+    }
+
+    ClosedRows kind() {
+        return kind;
+    }
+
+    ImmutableFiles.Name name() {
+        return name;
+    }
+
+    Purpose purpose() {
+        return purpose;
+    }
+
+    /** The latest check. */
+    RowCheck check() {
+        return check;
+    }
+
+    Optional<Ending> ending() {
+        return Optional.ofNullable(ending);
+    }
+
+    /** Says what was {@link Ending#WRONG}. */
+    String problem() {
+        return problem;
+    }
+
+    /** Runs as a task. The rows that it returns must be written before the next slice. */
+    Writes runSlice() {
+        recomputed = new Writes();
+        sliceBytes = 0;
+        try {
+            while (ending == null
+                    && sliceBytes < SLICE_BYTES
+                    && recomputed.changes().isEmpty()) {
+                step.run();
+            }
+        } catch (LostRowsException e) {
+            fail(olderIsDamaged ? Ending.DAMAGED : Ending.POSTPONED);
+        } catch (MalformedException | UnreadableDataException e) {
+            problem = String.valueOf(e.getMessage());
+            fail(Ending.WRONG);
+        } catch (DiskDamagedException e) {
+            end(Ending.DAMAGED);
+            // An examination has found every row that can be fetched again, so nothing will overwrite this one.
+            if (purpose == Purpose.REPAIR) {
+                throw e;
+            }
+        }
+        return recomputed;
+    }
+
+    private void begin(boolean due) {
+        if (!due) {
+            end(Ending.NOT_DUE);
+        } else if (purpose == Purpose.REPAIR) {
+            runCheck(kind.examination(name.number()), null, this::copy);
+        } else {
+            ImmutableFiles.Reader found = kind.adoptsFiles() ? disk.files().open(name) : null;
+            if (found == null) {
+                copy();
+            } else {
+                adopting = true;
+                runCheck(kind.check(name.number()), open(found), () -> end(Ending.FILED));
+            }
+        }
+    }
+
+    private void runCheck(RowCheck next, @Nullable RowFile file, Runnable passed) {
+        check = next;
+        var view = new CheckedView(disk, layout, name.number(), file);
+        step = () -> {
+            var rows = new MeteredDisk(view);
+            if (!check.step(rows, recomputed)) {
+                step = check.foundAll() ? passed : () -> fail(Ending.INCOMPLETE);
+            }
+            sliceBytes += rows.costBytes();
+        };
+    }
+
+    private void copy() {
+        adopting = false;
+        if (purpose == Purpose.ADOPT) {
+            end(Ending.POSTPONED);
+            return;
+        }
+        boolean listed = FileCatalogue.FILED.has(disk, name);
+        RowFile older = open(listed ? disk.files().open(name) : null);
+        Function<byte[], RowFrame> olderFrames = key -> {
+            RowFrame frame = older.frameAt(key);
+            // Only an examination shows that the database has what a damaged frame held.
+            if (!frame.isSound() && listed && purpose != Purpose.REPAIR) {
+                olderIsDamaged = true;
+                throw new LostRowsException(name);
+            }
+            return frame;
+        };
+        ImmutableFiles.Draft target = disk.files().create(name);
+        draft = target;
+        var copy = new RowCopy(disk.database(), layout, name.number(), olderFrames, target);
+        // Each slice of copying begins by asking for room.
+        sliceBytes = SLICE_BYTES;
+        step = () -> {
+            if (sliceBytes == 0 && !disk.files().hasRoomFor(SLICE_BYTES)) {
+                end(Ending.NO_ROOM);
+            } else if (!metered(copy, copy::copyMore)) {
+                readBack(copy, target);
+            }
+        };
+    }
+
+    private void readBack(RowCopy copy, ImmutableFiles.Draft target) {
+        RowFile synced = open(target.sync());
+        step = () -> {
+            if (!metered(copy, () -> copy.readBackMore(synced))) {
+                runCheck(kind.check(name.number()), synced, () -> {
+                    target.publish();
+                    end(Ending.FILED);
+                });
+            }
+        };
+    }
+
+    private boolean metered(RowCopy copy, BooleanSupplier work) {
+        long before = copy.bytes();
+        boolean more = work.getAsBoolean();
+        sliceBytes += copy.bytes() - before;
+        return more;
+    }
+
+    private RowFile open(ImmutableFiles.@Nullable Reader reader) {
+        opened.add(RowFile.of(reader, layout.label()));
+        return opened.getLast();
+    }
+
+    /** A file that cannot be adopted is written anew. */
+    private void fail(Ending why) {
+        if (adopting) {
+            step = this::copy;
+        } else {
+            end(why);
+        }
+    }
+
+    private void end(Ending how) {
+        ending = how;
+        opened.forEach(RowFile::close);
+        if (draft != null) {
+            draft.discard();
+        }
+    }
+}

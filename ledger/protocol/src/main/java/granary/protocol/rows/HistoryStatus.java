@@ -1,0 +1,62 @@
+package granary.protocol.rows;
+
+import granary.protocol.genesis.Volumes;
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.volume.RepairProgress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Adds to a node's status which files await repair, and how long it will take to get all the history that it lacks. */
+public final class HistoryStatus {
+    private final Volumes volumes;
+    private final DamagedFiles damaged;
+    private final List<String> neededKinds;
+    private final RepairProgress progress;
+    private long missing;
+
+    /** The node counts as faulty while a file of one of the needed kinds is damaged. */
+    public HistoryStatus(Host host, Volumes volumes, DamagedFiles damaged, List<String> neededKinds) {
+        this.volumes = volumes;
+        this.damaged = damaged;
+        this.neededKinds = neededKinds;
+        progress = new RepairProgress(host, "files of history");
+    }
+
+    /** Takes the number of blocks that each kind of history lacks. */
+    public void update(long... missingBlocks) {
+        long unfetched = LongStream.of(missingBlocks)
+                .map(blocks -> Math.ceilDiv(blocks, volumes.blocks()))
+                .sum();
+        missing = Math.max(unfetched, damaged.count());
+        progress.update(missing);
+    }
+
+    public NodeStatus amend(NodeStatus status) {
+        if (status.state() == NodeStatus.State.HALTED || (missing == 0 && damaged.count() == 0)) {
+            return status;
+        }
+        var parts = new ArrayList<String>();
+        if (!status.detail().isEmpty()) {
+            parts.add(status.detail());
+        }
+        List<ImmutableFiles.Name> examples = damaged.examples();
+        if (!examples.isEmpty()) {
+            parts.add(examples.stream()
+                    .map(Object::toString)
+                    .collect(Collectors.joining(
+                            ", ", "it is repairing ", damaged.count() > examples.size() ? " and others" : "")));
+        }
+        if (missing > 0 && !parts.isEmpty()) {
+            parts.add("in all it " + progress.describe());
+        }
+        boolean faulty = examples.stream().map(ImmutableFiles.Name::kind).anyMatch(neededKinds::contains);
+        return new NodeStatus(
+                faulty && status.state() == NodeStatus.State.READY ? NodeStatus.State.REFILLING : status.state(),
+                status.height(),
+                String.join("; ", parts));
+    }
+}
