@@ -3,6 +3,7 @@ package granary.testbed.campaign;
 import granary.client.NodeQueries;
 import granary.localnet.LocalNetwork;
 import granary.member.audit.Audit;
+import granary.member.audit.AuditStart;
 import granary.member.audit.RootComparison.Tally;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.NodeId;
@@ -51,7 +52,12 @@ record FinalAudit(long blocks, long transactions, List<String> problems) {
         OpeningAccounts opening = AccountsFile.readBeside(network.genesis(), network.genesisFile());
         var nodes = new NodeQueries(network.operator(), new Verifier(network.genesis(), Ed25519.SCHEME));
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
-                var audit = new Audit(runtime, network.clientKey(0), nodes, opening, TIMEOUT)) {
+                var audit = new Audit(
+                        runtime,
+                        network.clientKey(0),
+                        nodes,
+                        AuditStart.atGenesis(network.genesis(), opening, false),
+                        TIMEOUT)) {
             return audit.run(OptionalLong.of(height), (_, _) -> {});
         }
     }

@@ -8,15 +8,16 @@ import granary.cli.terminal.TimeoutOption;
 import granary.client.NodeQueries;
 import granary.client.answer.RangeReading;
 import granary.member.audit.Audit;
+import granary.member.audit.AuditStart;
 import granary.member.audit.KeyReuseFinder.Reuse;
 import granary.member.audit.RootComparison.Tally;
-import granary.protocol.genesis.Genesis;
-import granary.protocol.register.AccountsFile;
 import granary.protocol.register.LeafRange;
-import granary.protocol.register.OpeningAccounts;
+import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
 import granary.runtime.ClientRuntime;
 import granary.runtime.HashWarmUp;
+import granary.runtime.SetupException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,15 +28,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * The {@code audit} command replays the whole ledger from ordering and storage, and compares its state roots with the
+ * The {@code audit} command replays the ledger from ordering and storage, and compares its state roots with the
  * executors'.
  */
-@Command(
-        name = "audit",
-        description = "Replay the whole ledger from ordering and storage alone, and compare the roots.")
+@Command(name = "audit", description = "Replay the ledger from ordering and storage alone, and compare the roots.")
 public final class AuditCommand extends BaseCommand implements Callable<Integer> {
     private static final long PROGRESS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -45,6 +45,9 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
             description = "The longest wait for a seal or a block (default: 30).")
     double timeoutSeconds = 30;
 
+    @Mixin
+    AuditCheckpoints checkpoints = new AuditCheckpoints();
+
     private final long startedNanos = System.nanoTime();
     private long reportedNanos = startedNanos;
 
@@ -52,15 +55,19 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
     public Integer call() throws InterruptedException {
         Duration timeout = TimeoutOption.of(timeoutSeconds);
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            Optional<Seal> seal;
-            try (var session = new ClientSession(ledger, ledger.defaultMember())) {
-                seal = session.read(timeout, (client, left) -> client.read(LeafRange.of(0), left))
-                        .map(RangeReading::seal);
+            HashWarmUp.start();
+            AuditStart start = checkpoints.start(ledger);
+            Optional<Attestation> end = checkpoints.end(ledger, start);
+            end = end.isPresent() ? end : freshSeal(ledger, timeout).map(Seal::attestation);
+            long startHeight = start.head().height();
+            if (end.isPresent() && end.get().height() < startHeight) {
+                throw new SetupException(
+                        "the checkpoint is of height %,d, which no seal has reached".formatted(startHeight));
             }
-            common.progress(seal.map(known -> "Replaying %,d blocks".formatted(known.height()))
+            common.progress(end.map(known -> "Replaying %,d blocks".formatted(known.height() - startHeight))
                     .orElse("No executor shows a fresh seal. Replaying up to the tip of the chain all the same"));
             try {
-                return report(replay(ledger, seal, timeout), seal, ledger);
+                return audit(ledger, start, end, timeout);
             } catch (TimeoutException e) {
                 String problem = "the audit " + e.getMessage();
                 common.print(Map.of("error", problem), "unknown: " + problem + ".\n" + ClientSession.advice(ledger));
@@ -69,15 +76,28 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         }
     }
 
-    private Audit.Report replay(LedgerAccess ledger, Optional<Seal> seal, Duration timeout)
+    private static Optional<Seal> freshSeal(LedgerAccess ledger, Duration timeout) throws InterruptedException {
+        try (var session = new ClientSession(ledger, ledger.defaultMember())) {
+            return session.read(timeout, (client, left) -> client.read(LeafRange.of(0), left))
+                    .map(RangeReading::seal);
+        }
+    }
+
+    private int audit(LedgerAccess ledger, AuditStart start, Optional<Attestation> end, Duration timeout)
             throws InterruptedException, TimeoutException {
-        HashWarmUp.start();
-        Genesis genesis = ledger.genesis();
-        OpeningAccounts opening = AccountsFile.readBeside(genesis, ledger.genesisFile());
         var nodes = new NodeQueries(ledger.operator(), ledger.verifier());
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
-                var audit = new Audit(runtime, ledger.clientKey(ledger.defaultMember()), nodes, opening, timeout)) {
-            return audit.run(seal.stream().mapToLong(Seal::height).findFirst(), this::progress);
+                var audit = new Audit(runtime, ledger.clientKey(ledger.defaultMember()), nodes, start, timeout)) {
+            if (audit.isStartDisputed()) {
+                String problem = "the checkpoint is FALSE: the executors signed another state at its height";
+                common.print(Map.of("ok", false, "error", problem), "refused: " + problem + ".");
+                return ExitCode.REFUSED;
+            }
+            return report(
+                    audit.run(end.stream().mapToLong(Attestation::height).findFirst(), this::progress),
+                    start,
+                    end,
+                    ledger);
         }
     }
 
@@ -89,19 +109,28 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
     }
 
     /** Any member can use its own key twice on purpose, so only the auditor's own keys can fail its audit. */
-    private int report(Audit.Report report, Optional<Seal> seal, LedgerAccess ledger) {
+    private int report(Audit.Report report, AuditStart start, Optional<Attestation> end, LedgerAccess ledger) {
         boolean ownKeyReused = report.keys().byMember().keySet().stream().anyMatch(ledger::isOwnMember);
-        boolean agrees = seal.map(Seal::attestation).equals(Optional.of(report.last()));
+        boolean agrees = end.equals(Optional.of(report.last()));
         boolean differs =
-                (seal.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
+                (end.isPresent() && !agrees) || report.executors().stream().anyMatch(tally -> tally.different() > 0);
         double seconds = (System.nanoTime() - startedNanos) / 1e9;
         var shown = new LinkedHashMap<String, @Nullable Object>();
-        shown.put("ok", agrees && !differs && !ownKeyReused);
+        boolean clean = agrees && !differs && !ownKeyReused;
+        boolean partial = checkpoints.to != null;
+        Optional<Path> written =
+                clean ? checkpoints.write(ledger, start, report.last().height()) : Optional.empty();
+        shown.put("ok", clean);
+        shown.put("partial", partial);
+        shown.put("start", AuditCheckpoints.fields(start));
+        shown.put("checkpoint", written.map(Path::toString).orElse(null));
         shown.put("height", report.last().height());
         shown.put("state_root", report.last().stateRoot().toString());
         shown.put(
                 "sealed_root",
-                seal.map(known -> known.attestation().stateRoot().toString()).orElse(null));
+                end.filter(_ -> !partial)
+                        .map(known -> known.stateRoot().toString())
+                        .orElse(null));
         shown.put("batches", report.batches());
         shown.put("void_batches", report.voidBatches());
         shown.put("transactions", report.results());
@@ -124,12 +153,11 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
                         report.results(),
                         report.last().stateRoot()));
         lines.add("That took %,.0f s: %,.0f transactions a second.".formatted(seconds, report.results() / seconds));
-        lines.add(
-                seal.isEmpty()
-                        ? "There was no seal to compare it with."
-                        : agrees
-                                ? "That is the root which the executors sealed."
-                                : "The executors sealed ANOTHER root.");
+        lines.add(AuditCheckpoints.describe(start));
+        lines.add(end.isEmpty() ? "There was no seal to compare it with." : describeEnd(partial, agrees));
+        if (differs && start.unauditedHeight() > 0) {
+            lines.add("The checkpoint may be what is false. Audit from an earlier start before you blame an executor.");
+        }
         report.executors().forEach(tally -> lines.add("  %-13s %s".formatted(tally.executor(), inWords(tally))));
         lines.add("Uses of payment keys: %,d. Uses of a key that had been used before: %,d."
                 .formatted(report.keys().keys(), report.keys().reuses()));
@@ -144,8 +172,18 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
                                         reuse.firstHeight(),
                                         reuse.again().height(),
                                         reuse.again().transaction().id())));
+        written.ifPresent(path -> lines.add("The next audit can start --from " + path));
         common.print(shown, String.join("\n", lines));
         return differs || ownKeyReused ? ExitCode.REFUSED : agrees ? ExitCode.DONE : ExitCode.UNKNOWN;
+    }
+
+    private static String describeEnd(boolean partial, boolean agrees) {
+        if (partial) {
+            return agrees
+                    ? "That is the later checkpoint's root. This is only a PART: the ledger passes once an audit from there reaches a present seal."
+                    : "The later checkpoint has ANOTHER root.";
+        }
+        return agrees ? "That is the root which the executors sealed." : "The executors sealed ANOTHER root.";
     }
 
     private static Map<String, @Nullable Object> fields(Tally tally) {

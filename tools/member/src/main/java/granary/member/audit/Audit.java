@@ -1,18 +1,15 @@
 package granary.member.audit;
 
 import granary.client.NodeQueries;
-import granary.execution.ledger.Ledger;
 import granary.member.audit.AuditReplay.Replayed;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.ProtocolVersions;
-import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
 import granary.runtime.HostedClient;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +22,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /**
- * Audits a running network: it replays the chain from genesis, and compares the state roots with those that the
+ * Audits a running network: it replays the chain from genesis or a checkpoint, and compares the state roots with those that the
  * executors signed. It needs the memory of one ledger, however long the chain is, and disk for every payment key.
  */
 public final class Audit implements AutoCloseable {
@@ -54,25 +51,31 @@ public final class Audit implements AutoCloseable {
     private final RootComparison comparison;
     private final KeyReuseFinder keys = new KeyReuseFinder();
     private final Duration timeout;
+    private final Attestation first;
     private Attestation last;
     private long batches;
     private long voidBatches;
     private long results;
 
     /** Starts fetching at once. The timeout applies to each block or batch, and not to the whole audit. */
-    public Audit(
-            ClientRuntime runtime, Signer clientKey, NodeQueries nodes, OpeningAccounts opening, Duration timeout) {
+    public Audit(ClientRuntime runtime, Signer clientKey, NodeQueries nodes, AuditStart start, Duration timeout) {
         Verifier verifier = nodes.verifier();
         ProtocolVersions.require(verifier.epoch());
-        Ledger ledger = Ledger.open(verifier.genesis(), opening, new SecureRandom().nextLong());
+
         this.timeout = timeout;
-        last = ledger.head().attestation();
+        first = start.head().attestation();
+        last = first;
         comparison = new RootComparison(nodes);
         replay = runtime.host(
                 DirectorySource.of(nodes.operator().directory()),
                 clientKey,
                 node -> node.layer() != Layer.EXECUTION,
-                host -> new AuditReplay(verifier.in(host.membership().epoch()), host, ledger, replayed::add));
+                host -> start.replay(verifier.in(host.membership().epoch()), host, replayed::add));
+    }
+
+    /** Whether more executors than can be faulty have signed another state at the height of the start. */
+    public boolean isStartDisputed() {
+        return first.height() > 0 && comparison.isDisputed(first);
     }
 
     /** Replays up to that height, or without one up to the tip of the chain, and reports each height as it passes. */
@@ -93,7 +96,7 @@ public final class Audit implements AutoCloseable {
             if (last.height() >= endHeight) {
                 return new Report(last, batches, voidBatches, results, comparison.tallies(), keys.findings());
             }
-            if (last.height() % (AHEAD_BLOCKS / 2) == 0) {
+            if ((last.height() - first.height()) % (AHEAD_BLOCKS / 2) == 0) {
                 long allowedHeight = Math.min(endHeight, last.height() + AHEAD_BLOCKS);
                 replay.post(machine -> machine.runTo(allowedHeight));
             }

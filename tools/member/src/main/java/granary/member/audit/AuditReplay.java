@@ -40,7 +40,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The auditor's state machine, which fetches the finalized chain and its batches, and re-executes them from genesis.
+ * The auditor's state machine, which fetches the finalized chain and its batches, and re-executes them.
  * Batches are fetched and checked in parallel, a bounded way ahead of the blocks, which run one at a time and only as
  * far as the caller has asked.
  */
@@ -72,6 +72,7 @@ public final class AuditReplay implements Machine {
 
     private final Host host;
     private final Ledger ledger;
+    private final Consumer<ExecutedBlock> observer;
     private final Consumer<Replayed> replayed;
     private final ChainFollower chain;
     private final PieceFetcher pieces;
@@ -85,8 +86,19 @@ public final class AuditReplay implements Machine {
     private long fetchedMillis;
     private boolean running;
 
-    /** Takes over a ledger at height 0. */
+    /** Takes over a ledger, and goes on from its head. */
     public AuditReplay(Verifier verifier, Host host, Ledger ledger, Consumer<Replayed> replayed) {
+        this(verifier, host, ledger, _ -> {}, replayed);
+    }
+
+    /** The observer is shown each block in the task that has run it. */
+    AuditReplay(
+            Verifier verifier,
+            Host host,
+            Ledger ledger,
+            Consumer<ExecutedBlock> observer,
+            Consumer<Replayed> replayed) {
+        this.observer = observer;
         this.verifier = verifier;
         this.host = host;
         this.ledger = ledger;
@@ -270,6 +282,7 @@ public final class AuditReplay implements Machine {
         List<Slot> slots = block.slots();
         ExecutedBlock ran = ledger.applyPacked(
                 block.header(), slots.stream().map(slot -> slot.transactions).toList());
+        observer.accept(ran);
         int voidBatches = (int)
                 slots.stream().filter(slot -> slot.transactions.count() == 0).count();
         return new Replayed(

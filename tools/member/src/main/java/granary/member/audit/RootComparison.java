@@ -51,6 +51,14 @@ public final class RootComparison {
         return tallies;
     }
 
+    /** Whether more than f executors have signed something else at that height. This counts in no tally. */
+    boolean isDisputed(Attestation state) {
+        var apart = new RootComparison(nodes);
+        apart.compare(List.of(state));
+        return apart.tallies.stream().filter(tally -> tally.different() > 0).count()
+                > nodes.verifier().epoch().execution().faults();
+    }
+
     /** Takes attestations of consecutive heights. */
     void compare(List<Attestation> replayed) {
         if (tallies.isEmpty()) {
