@@ -39,9 +39,6 @@ public final class Transport {
     private static final int PROBES = 9;
     private static final int DEAD_AFTER_MILLIS = 1000 * (PROBE_AFTER_SECONDS + PROBES * PROBE_EVERY_SECONDS);
 
-    /** An experiment: odd orderers and holders let messages gather before they look. */
-    private static final long NAP_NANOS = System.getProperty("sun.java.command", "").matches(".*(ordering|storage)-\\d*[13579]/.*") ? 2_000_000 : 0;
-
     private Transport() {}
 
     /** Loads the native code for sockets and TLS. */
@@ -53,12 +50,7 @@ public final class Transport {
         return new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
-                EPOLL ? EpollIoHandler.newFactory(0, () -> (ready, hasTasks) -> {
-                    if (NAP_NANOS > 0 && !hasTasks) {
-                        java.util.concurrent.locks.LockSupport.parkNanos(NAP_NANOS);
-                    }
-                    return hasTasks ? ready.get() : io.netty.channel.SelectStrategy.SELECT;
-                }) : NioIoHandler.newFactory());
+                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
     static Bootstrap dialing(EventLoop loop, Consumer<Channel> opened) {
