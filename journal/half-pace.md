@@ -20,12 +20,16 @@ No small change could halve the rest. But having half as many ticks does.
 
 ## The rules
 
-All are timing, and nodes need not agree on them. No voter's timer changes, so the bound on the wait is the same.
+The tick doubles. It is only timing, and nodes need not agree on it.
 
-- A shared disperser cuts in even ticks. A batch that fills sooner is coded at once, and sent with the next.
-- A holder's deadline is at 90 ms of the tick, and not 50. It does not take a full batch for its lane's last.
-- A leader proposes when the batches are complete, or a tick after it first heard of one. It leaves out the empty block that follows a full one, once every orderer that it can reach has voted to finalize.
+- A crowded disperser cuts in even ticks. A batch that fills sooner is coded at once, and sent with the next.
+- A crowded holder acknowledges in every second tick, and says so in each acknowledgement. It does not take a full batch for its lane's last.
+- A voter allows for the longer tick once 21 holders say so, and a leader uses it once 41 do. So liars can neither switch it on, nor make voters give up on an honest leader.
 - The full pace returns after 1.2 s under 62%.
+
+**The first version** (fe26b8a8) changed no voter's timer. Each leader read its own machine's load, and only left out the empty block between two full ones. That was enough on the shortcut, and the table below is of it.
+But while any batch waits for back-pressure, voters expect a block in every tick. So after one stall of the disk at 40,000 a second, blocks went from 5.3 to about 8 a second, and ordering from 3.5 cores to 6.
+Own lanes then carried 36,000, and the backlog never ended.
 
 ## Results
 
@@ -44,3 +48,12 @@ The gain is 3.5 cores and not 6, because the overloaded network had already fall
 We had expected 50 ms. But each stage also has twice the bytes to get through before the next can begin.
 
 **A wrong guess:** we took the overloaded network to be short of processors. It left 10.5 to 11.6 cores idle, since own lanes are slow, and clients then keep little in flight.
+
+## What else was tried
+
+Each is one run at 40,000 a second with AVX-512, on 56f438b8.
+
+| Attempt | Result |
+|---|---|
+| Odd orderers and holders sleep 2 ms before they look at their sockets, so that messages gather | Their event loops took 8% and 12% less than the even ones'. That is 0.6 cores, for up to 2 ms at each of some twenty steps. Reverted |
+| All data in memory, to see what the disk's 490 MB/s and syncs of 18 to 34 ms cost | The longest waits were 560 to 760 ms either way. The disk causes stalls, but not the usual wait |

@@ -74,7 +74,9 @@ record NodeRouter(
         switch (message) {
             case StorageMessage.Forwarded forwarded -> {
                 if (replica.get().filter(Replica::isAtTip).isPresent()) {
-                    chain.follower().expectBlockWithin(timing.tickMillis() + timing.viewDeadlineMillis());
+                    chain.follower()
+                            .expectBlockWithin((host.workers().isCrowded() ? 2 : 1) * timing.tickMillis()
+                                    + timing.viewDeadlineMillis());
                     supply.receive(peer, forwarded);
                 }
             }

@@ -71,8 +71,9 @@ sealed interface OrdererRole {
                 when sender instanceof NodeId node && node.layer() == Layer.ORDERING -> simplex.receive(node, ordering);
                 case StartRequest request
                 when Guest.isNewcomer(sender, Layer.ORDERING) -> simplex.onNewcomerStart(sender, request);
-                case Acknowledged(var acknowledgement)
-                when sender.equals(NodeId.storage(acknowledgement.holder())) -> simplex.onAcknowledged(acknowledgement);
+                case Acknowledged(var acknowledgement, var atHalfPace)
+                when sender.equals(NodeId.storage(acknowledgement.holder())) ->
+                    simplex.onAcknowledged(acknowledgement, atHalfPace);
                 case Progress progress
                 when sender instanceof NodeId node && node.layer() == Layer.EXECUTION ->
                     simplex.onProgress(node, progress);

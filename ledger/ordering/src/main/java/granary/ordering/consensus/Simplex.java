@@ -6,6 +6,7 @@ import granary.ordering.chain.CertificateStore;
 import granary.ordering.proposal.AcknowledgementPool;
 import granary.ordering.proposal.BackPressure;
 import granary.ordering.proposal.BlockBuilder;
+import granary.ordering.proposal.HolderPace;
 import granary.ordering.proposal.ProposalSchedule;
 import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
@@ -78,6 +79,7 @@ public final class Simplex {
     private final ActiveViews activeViews;
     private final AcknowledgementPool pool;
     private final BackPressure pressure;
+    private final HolderPace pace;
     private final ProposalSchedule schedule;
     private final BlockBuilder builder;
     private final ProposalValidator validator;
@@ -122,7 +124,8 @@ public final class Simplex {
         activeViews = new ActiveViews(identity.epoch(), certificates);
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
         pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain());
-        schedule = new ProposalSchedule(identity.epoch().timing(), host, pool);
+        pace = new HolderPace(identity.epoch());
+        schedule = new ProposalSchedule(pace, host.clock(), pool);
         builder = new BlockBuilder(verifier, host, pool, pressure);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);
         voteCollector = new VoteCollector(identity, host, checks, certificates, probe, this::onGathered, evidence -> {
@@ -184,7 +187,8 @@ public final class Simplex {
         return voteSigner.isOpen() && tree.chain().head().view() >= voteSigner.fence();
     }
 
-    public void onAcknowledged(Acknowledgement acknowledgement) {
+    public void onAcknowledged(Acknowledgement acknowledgement, boolean atHalfPace) {
+        pace.report(acknowledgement.holder(), atHalfPace);
         if (pool.add(acknowledgement)) {
             step();
         }

@@ -137,7 +137,7 @@ final class Voter {
     }
 
     private Optional<Block> ordinaryIfDue(ViewState viewState, Ancestry.Known known) {
-        return needsDescendant(known) || timer.hasCome(schedule.dueFromUs(known, this::allKnowWhatIsOrdered))
+        return needsDescendant(known) || timer.hasCome(schedule.dueFromUs(known))
                 ? Optional.of(builder.next(known, viewState.view, needsDescendant(known)))
                 : Optional.empty();
     }

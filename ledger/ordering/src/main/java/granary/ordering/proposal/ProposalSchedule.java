@@ -5,12 +5,8 @@ import granary.ordering.view.ViewState;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.dispersal.TickPhase;
-import granary.protocol.genesis.Timing;
 import granary.protocol.port.Clock;
-import granary.protocol.port.Host;
-import granary.protocol.port.Workers;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 
 /**
  * Decides when the next block is due: a tick after the last one while any batch waits, and otherwise after a second. A
@@ -18,8 +14,6 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A leader proposes sooner once every waiting batch is certified. Such a block is early by its own timestamp. While no
  * batch waits, the next is due that much later, up to half a tick, or it would often come just before its batches.
- *
- * <p>On a crowded machine a leader ignores the tick's phase, and proposes no empty block that the voters can do without.
  */
 public final class ProposalSchedule {
     /** The time between blocks while no batch is waiting. */
@@ -32,8 +26,7 @@ public final class ProposalSchedule {
     private static final int LAGGING_BLOCKS = 3;
 
     private final Clock clock;
-    private final Workers workers;
-    private final long tickMillis;
+    private final HolderPace pace;
     private final AcknowledgementPool pool;
     private long lastBlockView;
 
@@ -58,13 +51,11 @@ public final class ProposalSchedule {
     private long earlyMillis;
 
     private long laggingInARow;
-    private boolean crowded;
 
-    public ProposalSchedule(Timing timing, Host host, AcknowledgementPool pool) {
-        clock = host.clock();
-        workers = host.workers();
+    public ProposalSchedule(HolderPace pace, Clock clock, AcknowledgementPool pool) {
+        this.clock = clock;
         this.pool = pool;
-        tickMillis = timing.tickMillis();
+        this.pace = pace;
         lastBlockMillis = clock.steadyMillis();
         lastNotarizedMillis = lastBlockMillis;
         idleSinceMillis = lastBlockMillis;
@@ -73,7 +64,6 @@ public final class ProposalSchedule {
     public void onNotarized(ViewState viewState) {
         if (viewState.view > lastBlockView) {
             lastBlockView = viewState.view;
-            crowded = workers.isCrowded();
             Block block = viewState.proposal == null ? null : viewState.proposal.block();
             lastBlockWasEmpty = block != null && block.isEmpty();
             boolean lags = block != null && pool.knewMostOf(block.certificate().batches(), lastBlockMillis);
@@ -88,35 +78,33 @@ public final class ProposalSchedule {
     /** A block that follows a failed view is late for the tick before, and not early for its own. */
     private long earlyMillisOf(Block block) {
         BlockHeader header = block.header();
+        long tickMillis = pace.leaderTickMillis();
         return block.isEmpty() || header.parentView() != header.view() - 1 || laggingInARow >= LAGGING_BLOCKS
                 ? 0
                 : Math.min(tickMillis / 2, TickPhase.PROPOSE.millisAhead(header.timeMillis(), tickMillis));
     }
 
-    /**
-     * Returns when this node's own block is due.
-     *
-     * @param allKnowWhatIsOrdered whether no voter can think that a batch of a final block still waits
-     */
-    public long dueFromUs(Ancestry.Known tip, BooleanSupplier allKnowWhatIsOrdered) {
+    /** Returns when this node's own block is due. */
+    public long dueFromUs(Ancestry.Known tip) {
         if (isAtBoundary(tip)) {
             return lastBlockMillis;
         }
-        long dueMillis = Math.min(
-                lastBlockMillis + IDLE_MILLIS, crowded ? deadlineInCrowd(tip, allKnowWhatIsOrdered) : deadline(tip));
-        return mayProposeEarly(tip) ? Math.min(dueMillis, lastBlockMillis + tickMillis / 2) : dueMillis;
+        long dueMillis = Math.min(lastBlockMillis + IDLE_MILLIS, deadline(tip));
+        return mayProposeEarly(tip) ? Math.min(dueMillis, lastBlockMillis + pace.leaderTickMillis() / 2) : dueMillis;
     }
 
     /** A backlog, or a parent whose batches are not final, shows that the tick's phases are not what holds ordering up. */
     private boolean mayProposeEarly(Ancestry.Known tip) {
         return laggingInARow < LAGGING_BLOCKS
                 && tip.batches().isEmpty()
-                && pool.vouchedSince(tip.batches()).orElse(Long.MIN_VALUE) > lastBlockMillis - tickMillis / 2
+                && pool.vouchedSince(tip.batches()).orElse(Long.MIN_VALUE)
+                        > lastBlockMillis - pace.leaderTickMillis() / 2
                 && pool.hasCompletedSince(nextTickMillis(), tip.batches());
     }
 
     /** Returns the start of the tick after the last block's. A block that was not early may arrive just after that. */
     private long nextTickMillis() {
+        long tickMillis = pace.leaderTickMillis();
         return TickPhase.CUT.nextAfter(lastBlockMillis - (earlyMillis == 0 ? tickMillis / 4 : 0), tickMillis, clock);
     }
 
@@ -126,6 +114,7 @@ public final class ProposalSchedule {
      * finalization.
      */
     private long deadline(Ancestry.Known tip) {
+        long tickMillis = pace.leaderTickMillis();
         OptionalLong namedMillis = pool.namedSince(tip.batches());
         if (lastBlockWasEmpty && tip.batches().isEmpty()) {
             return namedMillis.isEmpty()
@@ -136,27 +125,15 @@ public final class ProposalSchedule {
         if (earlyMillis == 0) {
             return TickPhase.PROPOSE.nextAfter(lastBlockMillis, tickMillis, clock);
         }
+        // Voters allow a waiting batch a tick, of which a tenth is left for this node's sync.
+        long forWaitingMillis = Math.max(
+                lastBlockMillis + tickMillis, tickAfter(lastBlockMillis, namedMillis, tickMillis) - tickMillis / 10);
         return Math.min(
-                Math.min(lastBlockMillis + earlyMillis + tickMillis, lastMoment(tip)),
+                Math.min(lastBlockMillis + earlyMillis + tickMillis, forWaitingMillis),
                 TickPhase.PROPOSE.nextAfter(nextTickMillis(), tickMillis, clock));
     }
 
-    /** Batches come in every second tick, so a block waits for them as long as the voters and the chain's followers allow. */
-    private long deadlineInCrowd(Ancestry.Known tip, BooleanSupplier allKnowWhatIsOrdered) {
-        if (!tip.batches().isEmpty() || !(lastBlockWasEmpty || allKnowWhatIsOrdered.getAsBoolean())) {
-            return lastBlockMillis + tickMillis;
-        }
-        return Math.min(lastMoment(tip), lastBlockWasEmpty ? ViewState.NEVER : lastBlockMillis + 3 * tickMillis);
-    }
-
-    /** Voters allow a waiting batch a tick, of which a tenth is left for this node's sync. */
-    private long lastMoment(Ancestry.Known tip) {
-        return Math.max(
-                lastBlockMillis + tickMillis,
-                tickAfter(lastBlockMillis, pool.namedSince(tip.batches())) - tickMillis / 10);
-    }
-
-    private long tickAfter(long blockMillis, OptionalLong waitingSinceMillis) {
+    private static long tickAfter(long blockMillis, OptionalLong waitingSinceMillis, long tickMillis) {
         return waitingSinceMillis.isEmpty()
                 ? ViewState.NEVER
                 : Math.max(blockMillis, waitingSinceMillis.getAsLong()) + tickMillis;
@@ -182,11 +159,12 @@ public final class ProposalSchedule {
         if (isAtBoundary(tip)) {
             return lastNotarizedMillis;
         }
+        long tickMillis = pace.voterTickMillis();
         long descendantMillis = lastNotarizedMillis + tickMillis + earlyMillis;
         long dueMillis = tip instanceof Ancestry.Known known
                 ? Math.min(
                         known.batches().isEmpty() ? ViewState.NEVER : descendantMillis,
-                        tickAfter(lastNotarizedMillis, pool.vouchedSince(known.batches())))
+                        tickAfter(lastNotarizedMillis, pool.vouchedSince(known.batches()), tickMillis))
                 : lastNotarizedMillis + tickMillis;
         return Math.min(idleSinceMillis + IDLE_MILLIS, dueMillis);
     }

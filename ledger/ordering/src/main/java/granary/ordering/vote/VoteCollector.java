@@ -7,7 +7,6 @@ import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.message.OrderingMessage.Cast;
@@ -137,18 +136,15 @@ public final class VoteCollector {
                 || votesOf(voter, view + 1).findAny().isPresent();
     }
 
-    /** Whether every orderer that this node can reach has voted to finalize this near view. The honest ones alone then make a quorum. */
+    /** Whether every orderer has voted to finalize this near view. The honest ones alone then make a quorum. */
     public boolean hasAllFinalized(long view) {
-        Committee orderers = verifier.epoch().ordering();
-        int voters = 0;
-        for (NodeId orderer : orderers.nodes()) {
-            if (votesOf(orderer, view).anyMatch(vote -> vote.choice() == Choice.FINALIZE)) {
-                voters++;
-            } else if (host.network().isConnected(orderer)) {
-                return false;
-            }
-        }
-        return voters >= orderers.quorum();
+        Ballots ballots = byView.get(view);
+        return ballots != null
+                && ballots.byVoter.values().stream()
+                                .flatMap(List::stream)
+                                .filter(vote -> vote.statement().choice() == Choice.FINALIZE)
+                                .count()
+                        == verifier.epoch().ordering().size();
     }
 
     public void prune() {

@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
-import granary.protocol.genesis.Layer;
-import granary.testbed.sim.SimNode;
+import granary.protocol.message.StorageMessage.Acknowledged;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A leader proposes as soon as a tick's batches are certified, and the tick's phase is only its deadline. */
 class EarlyProposalTest {
@@ -62,35 +61,27 @@ class EarlyProposalTest {
         assertThat(cluster.chain().size() - before).isBetween(30, 61);
     }
 
+    /** The first holder may be a liar, which tells only one orderer that it is at half pace. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void crowdedLeadersProposeNothingBetweenBatchesThatComeInEverySecondTick(int down) {
-        cluster.world.nodes(Layer.ORDERING).forEach(node -> node.setCrowded(true));
-        cluster.world.nodes(Layer.ORDERING).subList(0, down).forEach(SimNode::crash);
+    @CsvSource({"1, false, 30", "2, false, 30", "3, true, 26", "3, false, 15"})
+    void blocksSlowDownOnlyWhenEveryVoterAllowsForIt(int slowHolders, boolean firstLies, int blocks) {
         cluster.awaitProgress();
         int before = cluster.chain().size();
-        for (int round = 0; round < 20; round++) {
-            runUntilPhase(0);
-            cluster.world.runFor(round % 2 == 0 ? 10 : 80);
-            cluster.offer();
-            cluster.world.runFor(tickMillis);
-        }
-        assertThat(cluster.chain().stream().skip(before)).hasSize(20).noneMatch(Block::isEmpty);
-    }
-
-    @Test
-    void votersThatAreNotCrowdedWaitForACrowdedLeader() {
-        cluster.world.nodes(Layer.ORDERING).subList(0, 2).forEach(node -> node.setCrowded(true));
-        cluster.awaitProgress();
         long failedBefore = cluster.failedViews();
-        for (int round = 0; round < 60; round++) {
-            cluster.holder(1)
-                    .sendToAll(
-                            cluster.world.genesis().ordering().nodes(),
-                            cluster.batches.acknowledged(1, List.of(cluster.batches.next(4))));
-            cluster.awaitOrdered(cluster.offer());
-            cluster.world.runFor(23L * round);
+        for (int round = 0; round < 15; round++) {
+            cluster.world.runFor(Math.floorMod(-cluster.world.wallMillis(), 2 * tickMillis));
+            List<SignedHeader> batch = List.of(cluster.batches.next(4));
+            for (int holder = 0; holder < 4; holder++) {
+                var signed = cluster.batches.acknowledged(holder, batch).acknowledgement();
+                for (var orderer : cluster.world.genesis().ordering().nodes()) {
+                    boolean slow = holder < slowHolders && !(firstLies && holder == 0 && orderer.index() > 0);
+                    cluster.holder(holder).send(orderer, new Acknowledged(signed, slow));
+                }
+            }
+            cluster.world.runFor(2 * tickMillis - 1);
         }
+
+        assertThat(cluster.chain().size() - before).isBetween(blocks - 2, blocks + 2);
         assertThat(cluster.failedViews()).isEqualTo(failedBefore);
     }
 

@@ -65,7 +65,7 @@ class LyingLeaderBackPressureTest {
             liar.markFaulty();
             cluster.world.links().rewrite(envelope -> switch (envelope.message()) {
                 case Progress _ when envelope.to() == liar -> new Progress(Long.MAX_VALUE);
-                case Acknowledged(var acknowledgement)
+                case Acknowledged(var acknowledgement, var _)
                 when envelope.to() == liar
                         && acknowledgement
                                 .batches()

@@ -12,10 +12,7 @@ import granary.protocol.port.Clock;
 public enum TickPhase {
     CUT(0),
     ACKNOWLEDGE(50),
-    PROPOSE(85),
-
-    /** On a crowded machine batches come in every second tick, and take longer. */
-    ACKNOWLEDGE_IN_CROWD(90);
+    PROPOSE(85);
 
     /** A timer may fire a little early by the wall clock, and must not then run the same step twice. */
     private static final long MARGIN_MILLIS = 3;

@@ -59,8 +59,12 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
-    /** A storage node tells every orderer, once a tick, that these pieces are on disk. */
-    record Acknowledged(Acknowledgement acknowledgement) implements StorageMessage {}
+    /** A storage node tells every orderer, once a tick, that these pieces are on disk. At half pace it does so in every second tick. */
+    record Acknowledged(Acknowledgement acknowledgement, boolean atHalfPace) implements StorageMessage {
+        public Acknowledged(Acknowledgement acknowledgement) {
+            this(acknowledgement, false);
+        }
+    }
 
     /**
      * An orderer asks a storage node to acknowledge each of these batches apart from other lanes', because the

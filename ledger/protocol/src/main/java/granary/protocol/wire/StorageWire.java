@@ -39,7 +39,8 @@ final class StorageWire {
                 out.setPiecesOffered(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
             case PiecesWanted(var batches) ->
                 out.setPiecesWanted(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
-            case Acknowledged(var acknowledgement) -> out.setAcknowledged(pack(acknowledgement));
+            case Acknowledged(var acknowledgement, var atHalfPace) ->
+                out.setAcknowledged(pack(acknowledgement)).setAtHalfPace(atHalfPace);
             case SignAlone(var batches) ->
                 out.setSignAlone(Storage.Batches.newBuilder().addAllBatches(packAll(batches)));
             case Forwarded(var pieces) ->
@@ -70,7 +71,8 @@ final class StorageWire {
                 new PiecesOffered(unpackAll(in.getPiecesOffered().getBatchesList(), BatchHeader::read));
             case PIECES_WANTED ->
                 new PiecesWanted(unpackAll(in.getPiecesWanted().getBatchesList(), Hash::read));
-            case ACKNOWLEDGED -> new Acknowledged(unpack(in.getAcknowledged(), Acknowledgement::read));
+            case ACKNOWLEDGED ->
+                new Acknowledged(unpack(in.getAcknowledged(), Acknowledgement::read), in.getAtHalfPace());
             case SIGN_ALONE -> new SignAlone(unpackAll(in.getSignAlone().getBatchesList(), BatchHeader::read));
             case FORWARDED ->
                 new Forwarded(in.getForwarded().getPiecesList().stream()

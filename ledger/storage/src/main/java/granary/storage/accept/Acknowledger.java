@@ -29,7 +29,7 @@ import java.util.TreeMap;
  */
 public final class Acknowledger {
     /** An acknowledgement with batches that the chain has not yet ordered or passed, as far as this node knows. */
-    private record Outstanding(Acknowledged message, List<BatchKey> keys, long sentMillis) {}
+    private record Outstanding(Acknowledgement signed, List<BatchKey> keys, long sentMillis) {}
 
     private final NodeIdentity identity;
     private final Host host;
@@ -71,7 +71,7 @@ public final class Acknowledger {
     /** An orderer that has just connected may have missed or forgotten any outstanding acknowledgement. */
     public void onConnected(NodeId orderer) {
         outstanding.removeIf(this::isSettled);
-        outstanding.forEach(sent -> host.network().send(orderer, sent.message()));
+        outstanding.forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
     }
 
     private void signIfAllowed() {
@@ -115,13 +115,17 @@ public final class Acknowledger {
                 .map(batch -> new BatchKey(batch.getValue().header().expiryMillis(), batch.getKey()))
                 .toList();
         host.monitor().count("acknowledgements_signed", 1);
-        send(new Acknowledged(acknowledgement), keys);
+        send(acknowledgement, keys);
         keys.forEach(key -> loneAcknowledgements.onAcknowledged(key, Objects.requireNonNull(batches.get(key.batch()))));
     }
 
-    private void send(Acknowledged message, List<BatchKey> keys) {
-        host.network().sendToAll(orderers, message);
-        outstanding.add(new Outstanding(message, keys, host.clock().steadyMillis()));
+    private Acknowledged messageOf(Acknowledgement signed) {
+        return new Acknowledged(signed, host.workers().isCrowded());
+    }
+
+    private void send(Acknowledgement signed, List<BatchKey> keys) {
+        host.network().sendToAll(orderers, messageOf(signed));
+        outstanding.add(new Outstanding(signed, keys, host.clock().steadyMillis()));
     }
 
     private void keepTicking() {
@@ -155,7 +159,7 @@ public final class Acknowledger {
             resentMillis = nowMillis;
             Outstanding overdue = outstanding.remove();
             host.monitor().count("acknowledgements_resent", 1);
-            send(overdue.message(), overdue.keys());
+            send(overdue.signed(), overdue.keys());
         }
     }
 

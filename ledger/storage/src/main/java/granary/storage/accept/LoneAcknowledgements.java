@@ -39,7 +39,7 @@ public final class LoneAcknowledgements {
         final SignedHeader signed;
 
         @Nullable
-        Acknowledged alone;
+        Acknowledgement alone;
 
         Promise(SignedHeader signed) {
             this.signed = signed;
@@ -104,10 +104,9 @@ public final class LoneAcknowledgements {
             Signature signature = identity.sign(Acknowledgement.held(
                     batches.stream().map(signed -> signed.header().id()).toList()));
             host.monitor().count("acknowledgements_signed_alone", 1);
-            promise.alone = new Acknowledged(
-                    new Acknowledgement(batches, identity.self().index(), signature));
+            promise.alone = new Acknowledgement(batches, identity.self().index(), signature);
         }
-        return promise.alone;
+        return new Acknowledged(promise.alone, host.workers().isCrowded());
     }
 
     private List<SignedHeader> lastHeldUpTo(Promise last, Map<BatchKey, Promise> ofLane) {

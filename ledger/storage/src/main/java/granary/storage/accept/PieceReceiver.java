@@ -107,19 +107,18 @@ public final class PieceReceiver {
     }
 
     private void take(Peer sender, BatchKey key, Store store) {
-        long tickMillis = identity.epoch().timing().tickMillis();
-        TickPhase phase = host.workers().isCrowded() ? TickPhase.ACKNOWLEDGE_IN_CROWD : TickPhase.ACKNOWLEDGE;
+        boolean atHalfPace = host.workers().isCrowded();
+        long tickMillis = (atHalfPace ? 2 : 1) * identity.epoch().timing().tickMillis();
         if (arrivals.isEmpty()) {
-            deadline = phase.schedule(tickMillis, host.clock(), this::onTick);
+            deadline = TickPhase.ACKNOWLEDGE.schedule(tickMillis, host.clock(), this::onTick);
         }
         BatchHeader header = store.signedHeader().header();
         quotas.charge(key, header);
         waitingBytes += store.piece().data().length();
         arrivals.add(new Arrival(sender, key, store, isToBeForwarded(store)));
-        long tick = phase.tickAt(host.clock().wallMillis(), tickMillis);
+        long tick = TickPhase.ACKNOWLEDGE.tickAt(host.clock().wallMillis(), tickMillis);
         // At half pace a full batch waits for the tick, and the rest of its lane's transactions follow it.
-        boolean moreFollows =
-                phase == TickPhase.ACKNOWLEDGE_IN_CROWD && header.weight() > BatchHeader.MAX_WEIGHT * 15 / 16;
+        boolean moreFollows = atHalfPace && header.weight() > BatchHeader.MAX_WEIGHT * 15 / 16;
         if ((!moreFollows && expectedLanes.completes(sender, tick)) || waitingBytes >= MAX_WAITING_BYTES) {
             deadline.cancel();
             onTick();

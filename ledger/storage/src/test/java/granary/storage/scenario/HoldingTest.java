@@ -325,7 +325,7 @@ class HoldingTest {
         layer.world.observe(new Observer() {
             @Override
             public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-                if (message instanceof Acknowledged(Acknowledgement acknowledgement)) {
+                if (message instanceof Acknowledged(Acknowledgement acknowledgement, var _)) {
                     cuts.stream()
                             .filter(cut -> acknowledgement.batches().contains(cut.signedHeader()))
                             .forEach(cut -> durableWhenSigned.add(layer.hasOnDisk(holder, cut.pieceOf(holder))));

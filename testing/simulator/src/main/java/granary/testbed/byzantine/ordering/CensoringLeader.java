@@ -94,7 +94,7 @@ public final class CensoringLeader extends ByzantineBehaviour {
         forger.note(message);
         if (message instanceof Proposal(Block block, var _)) {
             forget(block.certificate());
-        } else if (message instanceof Acknowledged(var acknowledgement)
+        } else if (message instanceof Acknowledged(var acknowledgement, var _)
                 && !context.adversaryPlan().isLying(sender.principal())) {
             for (SignedHeader signed : acknowledgement.batches()) {
                 if (lastHeardOf.add(signed.header()) && lastHeardOf.size() > StorageMessage.MAX_OFFERED) {

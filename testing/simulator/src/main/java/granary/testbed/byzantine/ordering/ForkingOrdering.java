@@ -241,7 +241,7 @@ public final class ForkingOrdering {
                         host.network().send(sender, new Ancestors(segmentOf(some.reversed())));
                     }
                 }
-                case Acknowledged(Acknowledgement acknowledgement) -> hear(acknowledgement);
+                case Acknowledged(Acknowledgement acknowledgement, var _) -> hear(acknowledgement);
                 default -> {}
             }
         }

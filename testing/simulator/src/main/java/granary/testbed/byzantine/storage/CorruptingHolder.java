@@ -61,7 +61,7 @@ public final class CorruptingHolder extends ByzantineBehaviour {
                 context.told();
                 context.send(to, new Forwarded(stores.stream().map(this::spoilt).toList()));
             }
-            case Acknowledged(Acknowledgement truth)
+            case Acknowledged(Acknowledgement truth, var _)
             when context.uses(LieVariant.BAD_SIGNATURES) && context.random().nextBoolean() -> {
                 context.told();
                 Signature ofAnother = context.sign(

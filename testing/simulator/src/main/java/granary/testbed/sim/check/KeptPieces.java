@@ -53,7 +53,7 @@ final class KeptPieces implements Observer {
 
     @Override
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
-        if (message instanceof StorageMessage.Acknowledged(Acknowledgement acknowledgement)
+        if (message instanceof StorageMessage.Acknowledged(Acknowledgement acknowledgement, var _)
                 && from instanceof SimNode node
                 && node.isHonest()) {
             acknowledgement.ids().forEach(batch -> checkPromise(node, batch));

@@ -174,7 +174,7 @@ class HoardTest {
     }
 
     private boolean isWithheld(SimMessage envelope) {
-        if (!(envelope.message() instanceof Acknowledged(var acknowledgement))) {
+        if (!(envelope.message() instanceof Acknowledged(var acknowledgement, var _))) {
             return false;
         }
         acknowledgement

@@ -1,0 +1,35 @@
+package granary.ordering.proposal;
+
+import granary.protocol.genesis.Epoch;
+import java.util.BitSet;
+
+/**
+ * Doubles the tick while the holders say that they work at half pace, as they do on crowded machines. A voter allows for that
+ * once more than f say so, which liars cannot do alone. A leader waits for more than 2f, so that every voter allows for it.
+ */
+public final class HolderPace {
+    private final long tickMillis;
+    private final int faults;
+    private final BitSet atHalfPace = new BitSet();
+
+    public HolderPace(Epoch epoch) {
+        tickMillis = epoch.timing().tickMillis();
+        faults = epoch.storage().faults();
+    }
+
+    public void report(int holder, boolean isAtHalfPace) {
+        atHalfPace.set(holder, isAtHalfPace);
+    }
+
+    long leaderTickMillis() {
+        return tickIfMoreThan(2 * faults);
+    }
+
+    long voterTickMillis() {
+        return tickIfMoreThan(faults);
+    }
+
+    private long tickIfMoreThan(int holders) {
+        return atHalfPace.cardinality() > holders ? 2 * tickMillis : tickMillis;
+    }
+}
