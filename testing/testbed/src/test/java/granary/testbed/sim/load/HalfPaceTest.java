@@ -24,7 +24,7 @@ class HalfPaceTest {
 
         long sealsOfEachMember = atHalfPace.counters().get("client.seals_verified") / LoadRun.MEMBERS;
         assertThat(sealsOfEachMember).isBetween(15L, 17L);
-        assertThat(atHalfPace.waits().maxMillis()).isLessThan(500);
+        assertThat(atHalfPace.waits().p90Millis()).isLessThan(350);
         assertSmooth(atHalfPace);
     }
 
