@@ -23,7 +23,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from load import Load, check_feeds, draw, feed_lengths, run_load
-from network import Network
+from network import STANDARD_CAPACITY, Network
 
 GATEWAYS_MEMBER = 44
 LEAST_BYTES_OF_A_USE = 100
@@ -92,7 +92,7 @@ def measure_commands(network: Network, most_rows: int) -> None:
 
 
 def measure_ways(network: Network, ways: list[str], options: argparse.Namespace) -> None:
-    network.up(options.signing)
+    network.up(options.signing, options.capacity)
     network.note_balances()
     cursors = feed_lengths(network)
     for way, shapes in LOADS.items():
@@ -147,6 +147,7 @@ def main() -> None:
     parser.add_argument("--granary", type=Path, default=ROOT / "granary")
     parser.add_argument("--accounts", type=int, default=10_000)
     parser.add_argument("--signing", default="each", choices=["each", "shared"], help="as for 'granary up'")
+    parser.add_argument("--capacity", type=int, default=STANDARD_CAPACITY, help="as for 'granary up'")
     parser.add_argument("--load", action="append", metavar="CALLERSxSIZE", help="in place of the usual loads on the gateway")
     parser.add_argument("--warmup", type=float, default=20, help="seconds before the singles, and before the bulks")
     parser.add_argument("--seconds", type=float, default=8, help="of each load on the gateway")

@@ -16,6 +16,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 BALANCES_READ = 1000
+STANDARD_CAPACITY = 70_000
 OPENING_BALANCE = 10**12
 PATIENCE_SECONDS = 120
 
@@ -113,8 +114,8 @@ class Network:
         answer = self.command(*words)
         return time.monotonic() - began, answer
 
-    def up(self, signing: str) -> None:
-        self.command("up", "--accounts", self.accounts, "--opening-balance", OPENING_BALANCE, "--signing", signing)
+    def up(self, signing: str, capacity: int = STANDARD_CAPACITY) -> None:
+        self.command("up", "--accounts", self.accounts, "--opening-balance", OPENING_BALANCE, "--signing", signing, "--capacity", capacity)
         status = self.command("status")
         token = Path(status["gateway_token_file"]).read_text().strip()
         self.gateway = Gateway(urlsplit(status["gateway"]).netloc, token, status["gateway_pid"])

@@ -36,7 +36,7 @@ record WorkerPools(
     /** Nobody dials a client, so its handshakes are bounded by its own links. */
     static WorkerPools forClients(int eventLoops) {
         return new WorkerPools(
-                pool("client-worker", atMostCores(2 * eventLoops), Integer.MAX_VALUE),
+                pool("client-worker", Runtime.getRuntime().availableProcessors(), Integer.MAX_VALUE),
                 pool("client-part", atMostCores(PART_THREADS), Integer.MAX_VALUE),
                 pool("client-background", atMostCores(BACKGROUND_THREADS), Integer.MAX_VALUE),
                 pool("client-handshake", atMostCores(Math.max(2, eventLoops)), Integer.MAX_VALUE));

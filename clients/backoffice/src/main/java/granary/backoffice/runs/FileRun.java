@@ -10,6 +10,7 @@ import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -87,7 +88,7 @@ public final class FileRun {
      * a {@link RunStoppedException} if another process gets in the way.
      *
      * @param source where the file is
-     * @param sign returns a transaction for each order, with all its signatures but the claim's
+     * @param sign returns a transaction for each order, with all its signatures but the claim's. Many threads call it at once
      * @param answered is told the uses of each lot of rows
      */
     public RunTally pay(
@@ -112,7 +113,7 @@ public final class FileRun {
         if (!rows.match(history.outcomes()).strays().isEmpty()) {
             return tally(history, false);
         }
-        return payItems(history, Set.copyOf(owedIn(look.tally)), sign, answered);
+        return payItems(history, new HashSet<>(owedIn(look.tally)), sign, answered);
     }
 
     /** Whoever began the cancellation may have been killed, and the rows have no final answer until their keys are used. */
@@ -179,7 +180,7 @@ public final class FileRun {
         if (!unpaid.stream().map(rows::payment).allMatch(checked::contains)) {
             throw RunStoppedException.overtaken(name);
         }
-        RunHistory after = history.with(log.use(
+        RunHistory after = history.with(log.useSideBySide(
                 history.unused(),
                 (attempt, start) -> sign.apply(attempt.open().stream()
                         .map(index -> order(attempt, index, unpaid.get(start + index)))

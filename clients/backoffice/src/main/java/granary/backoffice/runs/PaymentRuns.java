@@ -77,7 +77,7 @@ public final class PaymentRuns {
         KeyView view = log.view();
         return name.map(given -> outline(given, view).exists())
                 .orElseGet(() -> view.find(names.source(source)).isPresent()
-                        || payments.stream()
+                        || payments.parallelStream()
                                 .anyMatch(payment ->
                                         view.find(names.pair(payment)).isPresent()));
     }

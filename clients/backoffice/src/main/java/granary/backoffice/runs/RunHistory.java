@@ -27,9 +27,9 @@ record RunHistory(
     static RunHistory read(RunOutline outline, KeyView view) {
         var versions = new ArrayList<RunVersion>();
         for (RunVersion.Opening opening : outline.openings()) {
-            List<PaymentKey> items = outline.items(versions.size()).toList();
+            List<PaymentKey> items = outline.items(versions.size()).parallel().toList();
             versions.add(new RunVersion(
-                    opening, items, items.stream().map(view::find).toList()));
+                    opening, items, items.parallelStream().map(view::find).toList()));
         }
         Map<TransactionKey, RowOutcome> old = new LinkedHashMap<>();
         outline.oldOutcomes(view).forEach(one -> old.putIfAbsent(one.transaction(), one));

@@ -35,6 +35,7 @@ import java.util.stream.Stream;
 public record RunLog(PaymentKeys keys, Duration timeout) {
     private static final int LOT = 512;
     private static final int LOTS_AT_ONCE = 16;
+    private static final int MOST_LOTS_AT_ONCE = 128;
     private static final int MARKS_IN_A_NOTE = 8;
 
     /** Returns a view that has all that this process has seen. */
@@ -57,18 +58,35 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
             List<PaymentKey> all,
             BiFunction<Attempt, Integer, List<Transaction>> sign,
             Predicate<Collection<KeyUse>> answered) {
-        var stopped = new AtomicBoolean();
         var signing = new Object();
-        var uses = new HashMap<PaymentKey, KeyUse>();
+        BiFunction<Attempt, Integer, List<Transaction>> inTurn = (attempt, start) -> {
+            synchronized (signing) {
+                return sign.apply(attempt, start);
+            }
+        };
+        return use(all, LOTS_AT_ONCE, inTurn, answered);
+    }
+
+    /** Does as {@link #use}, but signs on all cores, and keeps enough lots under way to fill the client's window. */
+    Map<PaymentKey, KeyUse> useSideBySide(
+            List<PaymentKey> all,
+            BiFunction<Attempt, Integer, List<Transaction>> sign,
+            Predicate<Collection<KeyUse>> answered) {
+        return use(all, Math.min(MOST_LOTS_AT_ONCE, keys.mostInFlight() / LOT), sign, answered);
+    }
+
+    private Map<PaymentKey, KeyUse> use(
+            List<PaymentKey> all,
+            int lotsAtOnce,
+            BiFunction<Attempt, Integer, List<Transaction>> sign,
+            Predicate<Collection<KeyUse>> answered) {
+        var stopped = new AtomicBoolean();
+        Map<PaymentKey, KeyUse> uses = HashMap.newHashMap(all.size());
         IntStream.iterate(0, start -> start < all.size() && !stopped.get(), start -> start + LOT)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(LOTS_AT_ONCE, start -> {
+                .gather(Gatherers.mapConcurrent(lotsAtOnce, start -> {
                     List<PaymentKey> lot = all.subList(start, Math.min(all.size(), start + LOT));
-                    Map<PaymentKey, KeyUse> found = useLot(lot, attempt -> {
-                        synchronized (signing) {
-                            return sign.apply(attempt, start);
-                        }
-                    });
+                    Map<PaymentKey, KeyUse> found = useLot(lot, attempt -> sign.apply(attempt, start));
                     stopped.compareAndSet(false, found.size() < lot.size());
                     return found;
                 }))
@@ -125,7 +143,7 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
     }
 
     private Map<PaymentKey, KeyUse> useAll(List<PaymentKey> all, BiFunction<Attempt, Integer, List<Transaction>> sign) {
-        Map<PaymentKey, KeyUse> uses = use(all, sign, _ -> true);
+        Map<PaymentKey, KeyUse> uses = use(all, LOTS_AT_ONCE, sign, _ -> true);
         if (uses.size() < all.size()) {
             throw new TradeException(TradeException.Reason.UNANSWERED, "the ledger saved nothing in time");
         }

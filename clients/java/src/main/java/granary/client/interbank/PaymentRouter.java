@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /**
  * Routes a payer's payments into other banks' money, and collects their signatures. An instance serves one request, on
- * one thread.
+ * one thread, but any number of threads may sign payments that take no route.
  */
 public final class PaymentRouter {
     /**

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * One try at the keys of a call that are still unused. The caller of {@link PaymentKeys#use} makes a transaction for each
@@ -21,6 +23,9 @@ import java.util.Optional;
  */
 public final class Attempt {
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** The system's generator takes a lock and a system call for each id. An id need only be unique. */
+    private final RandomGenerator ids = new SplittableRandom(RANDOM.nextLong());
 
     private final Claimant claimant;
     private final KeyView view;
@@ -52,8 +57,8 @@ public final class Attempt {
     }
 
     /** Returns a new id. It is dated by the ledger, so the local clock does not matter. */
-    public TransactionId newId() {
-        return TransactionId.at(view.timeMillis(), RANDOM);
+    public synchronized TransactionId newId() {
+        return TransactionId.at(view.timeMillis(), ids);
     }
 
     public Claim claim(int index, Fingerprint fingerprint) {

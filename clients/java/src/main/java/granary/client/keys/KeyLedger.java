@@ -3,13 +3,14 @@ package granary.client.keys;
 import granary.client.GranaryClient;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
+import granary.protocol.chain.Block;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Transaction;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** All that {@link PaymentKeys} asks of the ledger. Each method is as {@link GranaryClient}'s of the same name. */
+/** All that {@link PaymentKeys} asks of the ledger. A method without a comment is as {@link GranaryClient}'s of the same name. */
 public interface KeyLedger {
     CompletableFuture<KeyLogReading> keyLog(int member, KeyLog log, long from, Duration wait, Duration timeout);
 
@@ -18,6 +19,11 @@ public interface KeyLedger {
     long floor();
 
     CompletableFuture<Long> raiseFloorToPresent(Duration timeout);
+
+    /** Returns the most weight that the client sends ahead of its receipts. */
+    default int mostInFlight() {
+        return Block.STANDARD_WEIGHT;
+    }
 
     static KeyLedger of(GranaryClient client) {
         return new KeyLedger() {
@@ -30,6 +36,11 @@ public interface KeyLedger {
             @Override
             public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
                 client.submit(transaction, timeout, listener);
+            }
+
+            @Override
+            public int mostInFlight() {
+                return Block.maxWeight(client.epoch().capacity());
             }
 
             @Override

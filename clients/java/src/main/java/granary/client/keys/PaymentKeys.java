@@ -74,6 +74,11 @@ public final class PaymentKeys implements AutoCloseable {
         return claimant;
     }
 
+    /** Returns the weight beyond which further calls at once only wait in the client. */
+    public int mostInFlight() {
+        return ledger.mostInFlight();
+    }
+
     public KeyProgress progress() {
         return follower.progress();
     }

@@ -45,7 +45,7 @@ public record BenchOptions(
 
     public sealed interface Source {}
 
-    /** @param payingMember the one member that sends all but the dumps, if there is one */
+    /** If there is a paying member, it alone sends all but the dumps. */
     public record Generated(LoadShape shape, long seed, ZipfSampler.Law law, OptionalInt payingMember)
             implements Source {}
 

@@ -3,6 +3,7 @@ package granary.cli.pay;
 import granary.backoffice.runs.FileRun;
 import granary.backoffice.runs.Payment;
 import granary.client.interbank.PaymentRouter;
+import granary.client.interbank.Route;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.crypto.SignerUnavailableException;
@@ -14,11 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Signs the rows that have been validated, each by its route if it has one. It serves one thread at a time. */
+/** Signs the rows that have been validated, each by its route if it has one. It is thread-safe. */
 final class RowSigner {
     private final Genesis genesis;
     private final PaymentRouter router;
-    private final Map<Payment, RowValidator.ValidatedRow> rows = new HashMap<>();
+    private final Map<Payment, Route> routes = new HashMap<>();
     private final Map<Long, List<Signer>> signersByPayer = new HashMap<>();
     private volatile boolean hasSigned;
 
@@ -26,7 +27,7 @@ final class RowSigner {
         this.genesis = genesis;
         this.router = router;
         for (RowValidator.ValidatedRow row : validated) {
-            rows.put(row.payment(), row);
+            row.route().ifPresent(route -> routes.put(row.payment(), route));
             signersByPayer.put(row.payment().from(), row.signers());
         }
     }
@@ -37,6 +38,16 @@ final class RowSigner {
 
     List<Transaction> sign(List<FileRun.Order> orders) {
         hasSigned = true;
+        if (routes.isEmpty()) {
+            return signAll(orders);
+        }
+        // The router reads routes' accounts on one thread, and their owners sign only so much at once.
+        synchronized (router) {
+            return signAll(orders);
+        }
+    }
+
+    private List<Transaction> signAll(List<FileRun.Order> orders) {
         List<TransactionBody> bodies = orders.stream().map(this::body).toList();
         try {
             return router.sign(bodies, body -> Objects.requireNonNull(signersByPayer.get(body.origin())));
@@ -48,16 +59,17 @@ final class RowSigner {
 
     private TransactionBody body(FileRun.Order order) {
         Payment payment = order.payment();
-        RowValidator.ValidatedRow row = Objects.requireNonNull(rows.get(payment));
+        List<Signer> signers = Objects.requireNonNull(signersByPayer.get(payment.from()));
         TransactionBody direct = new TransactionBody(
                         TransactionBody.networkTag(genesis),
                         order.id(),
                         payment.from(),
-                        row.signers().stream().map(Signer::publicKey).toList(),
+                        signers.stream().map(Signer::publicKey).toList(),
                         List.of(payment.transfer()),
                         payment.reference(),
                         payment.memo())
                 .withClaim(order.claim());
-        return row.route().map(route -> router.through(route, direct)).orElse(direct);
+        Route route = routes.get(payment);
+        return route == null ? direct : router.through(route, direct);
     }
 }

@@ -75,7 +75,8 @@ public final class MemberClients implements AutoCloseable {
         int threads = network.hosted().isEmpty() ? Math.max(2, cores * 3 / 4) : Math.clamp(cores / 4, 2, 8);
         runtime = new ClientRuntime(threads);
         liarsRuntime = liars.isEmpty() ? runtime : new ClientRuntime(Math.max(2, threads / 2));
-        signingThreads = new ForkJoinPool(threads, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+        signingThreads = new ForkJoinPool(
+                Math.max(threads, cores / 2), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
         keys = new SigningKeyCache(network);
         SigningMode signing =
                 network.plan().signing() == NetworkPlan.Signing.EACH ? SigningMode.EACH : SigningMode.SHARED;
