@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -113,7 +112,7 @@ public final class FileRun {
         if (!rows.match(history.outcomes()).strays().isEmpty()) {
             return tally(history, false);
         }
-        return payItems(history, new HashSet<>(owedIn(look.tally)), sign, answered);
+        return payItems(history, look.tally, sign, answered);
     }
 
     /** Whoever began the cancellation may have been killed, and the rows have no final answer until their keys are used. */
@@ -171,13 +170,13 @@ public final class FileRun {
 
     private RunTally payItems(
             RunHistory history,
-            Set<Payment> checked,
+            RunTally checked,
             Function<List<Order>, List<Transaction>> sign,
             Consumer<Collection<KeyUse>> answered) {
         List<Integer> items = items(history).orElseThrow(() -> RunStoppedException.overtaken(name));
         List<Integer> unpaid =
                 history.versions().getLast().unused().stream().map(items::get).toList();
-        if (!unpaid.stream().map(rows::payment).allMatch(checked::contains)) {
+        if (!areOwed(unpaid, checked)) {
             throw RunStoppedException.overtaken(name);
         }
         RunHistory after = history.with(log.useSideBySide(
@@ -198,6 +197,13 @@ public final class FileRun {
             throw RunStoppedException.overtaken(name);
         }
         return tally(after, false);
+    }
+
+    /** Rows that are alike stand for each other. */
+    private boolean areOwed(List<Integer> unpaid, RunTally tally) {
+        return (!tally.cancelled() && unpaid.equals(tally.owed()))
+                || new HashSet<>(owedIn(tally))
+                        .containsAll(unpaid.stream().map(rows::payment).toList());
     }
 
     private Order order(Attempt attempt, int index, int row) {

@@ -100,9 +100,10 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
     /**
      * Writes each note unless its key has been used, and returns what each key was used by.
      *
-     * @param signed is shown the notes before they are sent
+     * @param signed is shown the notes before they are sent, by one thread at a time
      */
     Map<PaymentKey, KeyUse> write(List<KeyedNote> notes, Consumer<List<Transaction>> signed) {
+        var showing = new Object();
         return useAll(notes.stream().map(KeyedNote::key).toList(), (attempt, start) -> {
             List<Transaction> some = attempt.signNotes(attempt.open().stream()
                     .map(index -> {
@@ -110,7 +111,9 @@ public record RunLog(PaymentKeys keys, Duration timeout) {
                         return attempt.note(index, note.fingerprint(), List.of(), note.note());
                     })
                     .toList());
-            signed.accept(some);
+            synchronized (showing) {
+                signed.accept(some);
+            }
             return some;
         });
     }

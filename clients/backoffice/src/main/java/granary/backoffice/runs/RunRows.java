@@ -39,7 +39,7 @@ final class RunRows {
                 .boxed()
                 .sorted(Comparator.comparing(fingerprints::get, ORDER))
                 .toList();
-        digest = digestOf(sorted);
+        digest = names.digest(fingerprintsOf(sorted));
     }
 
     int size() {
@@ -59,7 +59,11 @@ final class RunRows {
     }
 
     Fingerprint digestOf(List<Integer> rows) {
-        return names.digest(rows.stream().map(fingerprints::get).toList());
+        return rows.equals(sorted) ? digest : names.digest(fingerprintsOf(rows));
+    }
+
+    private List<Fingerprint> fingerprintsOf(List<Integer> rows) {
+        return rows.parallelStream().map(fingerprints::get).toList();
     }
 
     /** Payments are matched before refusals, so a row that was refused and then paid counts as paid. */
@@ -77,7 +81,7 @@ final class RunRows {
         if (outcomes.isEmpty()) {
             return List.of();
         }
-        Map<Fingerprint, Deque<Integer>> free = new HashMap<>();
+        Map<Fingerprint, Deque<Integer>> free = HashMap.newHashMap(size());
         for (int row : sorted) {
             if (byRow.get(row).isEmpty()) {
                 free.computeIfAbsent(fingerprint(row), _ -> new ArrayDeque<>(1)).add(row);

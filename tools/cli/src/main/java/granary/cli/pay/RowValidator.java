@@ -17,15 +17,14 @@ import granary.protocol.transaction.AssetId;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Validates payment rows against the ledger's current state, and finds the keys that will sign them. */
 final class RowValidator {
@@ -52,11 +51,15 @@ final class RowValidator {
         Map<Long, List<PaymentRow>> byPayer = rows.stream()
                 .filter(row -> isSound(row, accounts, problems))
                 .collect(Collectors.groupingBy(row -> row.payment().from(), LinkedHashMap::new, Collectors.toList()));
-        var validated = new ArrayList<ValidatedRow>();
+        Map<Long, List<Signer>> signersByPayer = byPayer.keySet().parallelStream()
+                .collect(Collectors.toConcurrentMap(
+                        number -> number, number -> wallet.signersFor(Objects.requireNonNull(accounts.get(number)))));
+        var validated = new ArrayList<ValidatedRow>(rows.size());
         byPayer.forEach((number, owed) -> {
             Account payer = Objects.requireNonNull(accounts.get(number));
             requireFunds(payer, owed, problems);
-            List<Signer> signers = signers(payer, owed.getFirst(), problems);
+            List<Signer> signers = Objects.requireNonNull(signersByPayer.get(number));
+            requireEnough(signers, payer, owed.getFirst(), problems);
             for (PaymentRow row : owed) {
                 AssetId wanted =
                         Objects.requireNonNull(accounts.get(row.payment().to())).asset();
@@ -73,9 +76,11 @@ final class RowValidator {
     }
 
     private Map<Long, Account> accountsOf(List<PaymentRow> rows) {
-        Set<Long> numbers = rows.stream()
-                .flatMap(row -> Stream.of(row.payment().from(), row.payment().to()))
-                .collect(Collectors.toSet());
+        var numbers = new HashSet<Long>();
+        for (PaymentRow row : rows) {
+            numbers.add(row.payment().from());
+            numbers.add(row.payment().to());
+        }
         try {
             return new AccountFinder(client).find(numbers, () -> timeout);
         } catch (CompletionException _) {
@@ -138,13 +143,11 @@ final class RowValidator {
         }
     }
 
-    private List<Signer> signers(Account payer, PaymentRow first, FileProblems problems) {
-        List<Signer> signers = wallet.signersFor(payer);
+    private static void requireEnough(List<Signer> signers, Account payer, PaymentRow first, FileProblems problems) {
         if (signers.size() < payer.keys().threshold()) {
             problems.add(
                     first.line(),
                     "this folder cannot sign for account " + payer.number() + ". Give its keys with --key");
         }
-        return signers;
     }
 }

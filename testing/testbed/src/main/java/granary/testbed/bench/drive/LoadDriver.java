@@ -27,6 +27,12 @@ public final class LoadDriver {
     /** Rows that fall due close together share a wake-up. The delay counts as latency, like any other. */
     private static final long MIN_SLEEP_MICROS = 2000;
 
+    /**
+     * Rows that are signed singly gather here, just longer than they would behind the signer, where they then need not wait.
+     * One wake-up then serves several, with warm caches.
+     */
+    private static final long LINGER_MILLIS = 19;
+
     /** It is for the run to give up on a transfer, never for the client. */
     private static final Duration CLIENT_TIMEOUT = Duration.ofDays(1);
 
@@ -92,7 +98,8 @@ public final class LoadDriver {
         this.clock = clock;
         this.source = source;
         backlogs = IntStream.range(0, NetworkPlan.MEMBERS)
-                .mapToObj(_ -> new MemberBacklog(window, members.threads(), this::send))
+                .mapToObj(_ -> new MemberBacklog(
+                        window, members.shareKeys() ? 0 : LINGER_MILLIS, members.threads(), this::send))
                 .toList();
         pacer = new Pacer(log, this::release);
         IntStream.range(0, NetworkPlan.MEMBERS).forEach(member -> lastSaved.set(member, NO_ROW));

@@ -1,6 +1,8 @@
 package granary.testbed.bench.drive;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 
 /**
@@ -15,9 +17,11 @@ final class MemberBacklog {
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final LoadDriver.Window window;
+    private final long lingerNanos;
     private final Executor threads;
     private final IntConsumer send;
     private final RowQueue waiting = new RowQueue();
+    private long turnNanos;
     private int underWay;
     private long second = System.nanoTime() / SECOND_NANOS;
     private int endedInSecond;
@@ -25,8 +29,11 @@ final class MemberBacklog {
     private boolean sending;
     private boolean open = true;
 
-    MemberBacklog(LoadDriver.Window window, Executor threads, IntConsumer send) {
+    /** Turns that are not full are at least {@code lingerMillis} apart. */
+    MemberBacklog(LoadDriver.Window window, long lingerMillis, Executor threads, IntConsumer send) {
         this.window = window;
+        lingerNanos = TimeUnit.MILLISECONDS.toNanos(lingerMillis);
+        turnNanos = System.nanoTime() - lingerNanos;
         this.threads = threads;
         this.send = send;
     }
@@ -67,7 +74,13 @@ final class MemberBacklog {
     private void startSending() {
         if (!sending && canSend()) {
             sending = true;
-            threads.execute(this::takeTurn);
+            long nowNanos = System.nanoTime();
+            long waitNanos = waiting.size() < ROWS_PER_TURN ? Math.max(0, turnNanos + lingerNanos - nowNanos) : 0;
+            turnNanos = nowNanos + waitNanos;
+            Executor later = waitNanos == 0
+                    ? threads
+                    : CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, threads);
+            later.execute(this::takeTurn);
         }
     }
 

@@ -24,6 +24,10 @@ final class RowQueue {
         return row;
     }
 
+    int size() {
+        return size;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }

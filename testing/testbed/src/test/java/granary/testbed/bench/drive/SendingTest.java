@@ -47,7 +47,7 @@ class SendingTest {
 
     @Test
     void aBacklogKeepsItsOrderAndItsWindow() {
-        var backlog = new MemberBacklog(LoadDriver.Window.fixed(50), Runnable::run, sent::add);
+        var backlog = new MemberBacklog(LoadDriver.Window.fixed(50), 0, Runnable::run, sent::add);
 
         IntStream.range(0, 1000).forEach(backlog::add);
         assertThat(sent).hasSize(50);
