@@ -21,7 +21,7 @@ The model has no cost for pricing batches, which took 10.8 ms a view with 45 lan
 
 ## Why a late ledger still moves members to their own lanes
 
-We wanted the client to stay with a disperser that is not at fault, and found no way to know that in time. These were rejected on paper:
+[A later design](late-ledger.md) changed this. We wanted the client to stay with a disperser that is not at fault, and found no way to know that in time. These were rejected on paper:
 
 | Evidence | Why it fails |
 |---|---|

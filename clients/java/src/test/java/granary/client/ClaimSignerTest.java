@@ -69,6 +69,13 @@ class ClaimSignerTest {
                         .batches()
                         .transactions(signed.stream().map(Transaction::bytes).toList()))
                 .allMatch(Verdict::holds);
+        assertThat(signed).allSatisfy(made -> {
+            Transaction parsed = Transaction.parse(made.bytes());
+            assertThat(made.key()).isEqualTo(parsed.key());
+            assertThat(made.body()).isEqualTo(parsed.body());
+            assertThat(made.authorisations()).isEqualTo(parsed.authorisations());
+            assertThat(made.claimAuthorisation()).isEqualTo(parsed.claimAuthorisation());
+        });
         return signed;
     }
 

@@ -3,9 +3,11 @@ package granary.protocol.verify;
 import static granary.protocol.Samples.*;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.Samples;
 import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.AvailabilityCertificate.Group;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
@@ -99,6 +101,20 @@ class StorageVerifierTest {
         var padded = new AvailabilityCertificate(BOTH, junk, List.of(group(BOTH, ALL, 0, 1, 2, 3)));
 
         assertRejected(VERIFIER.storage().certificate(padded), Fault.MALFORMED);
+    }
+
+    @Test
+    void itsBatchesCannotOutweighABlockOfItsEpoch() {
+        assertThat(verdictOnFullBatches(16).holds()).isTrue();
+        assertRejected(verdictOnFullBatches(17), Fault.MALFORMED);
+    }
+
+    private static Verdict<?> verdictOnFullBatches(int count) {
+        List<SignedHeader> full = IntStream.range(0, count)
+                .mapToObj(number -> Samples.cut(
+                        VERIFIER.batches().code().encode(new byte[] {(byte) number}), BatchHeader.MAX_WEIGHT))
+                .toList();
+        return verdict(full, group(full, IntStream.range(0, count).boxed().toList(), 0, 1, 2, 3));
     }
 
     private static Group group(List<SignedHeader> table, List<Integer> names, int... holders) {

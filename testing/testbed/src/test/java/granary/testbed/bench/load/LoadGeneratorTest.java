@@ -9,6 +9,7 @@ import granary.runtime.SetupException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,17 @@ class LoadGeneratorTest {
         assertThat(transfers(generate(STEADY, 1))).isEqualTo(transfers(generate(STEADY, 1)));
         assertThat(generate(STEADY, 1).atMicros(9))
                 .isNotEqualTo(generate(STEADY, 2).atMicros(9));
+    }
+
+    @Test
+    void aPayingMemberSendsTheWholeRateFromAccountsThatExist() {
+        Load load = new LoadGenerator(ACCOUNTS, 1).generate(STEADY, 1_000_000, OptionalInt.of(44));
+
+        assertThat(transfers(load))
+                .hasSizeBetween(98_000, 102_000)
+                .allMatch(transfer -> transfer.from() % 45 == 44 && transfer.from() < ACCOUNTS);
+        assertThatThrownBy(() -> new LoadGenerator(ACCOUNTS, 1).generate(STEADY, 1, OptionalInt.of(45)))
+                .hasMessageContaining("member 45");
     }
 
     @Test
