@@ -1285,7 +1285,7 @@ No second reader has checked these yet.
 
 The spare's window grew from 16,384 to 28,672, and a block's weight now follows the capacity. Three tests pinned the old sizes, and pin the new ones as exactly.
 `BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` expects 14,000 and 18,000 of the same 32,000. `ReservationTest.blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom`
-fills the window with two blocks. `BlockBudgetTest` checks a block's cap at four capacities.
+fills the window with two blocks. `BlockBudgetTest` checks a block's cap at four capacities. The simulator's `KeptReservations` has the new rule, in its own arithmetic.
 ## The joint recovery
 
 It was replaced by [a change of epoch](epoch-recovery.md). No second reader has checked this table yet.

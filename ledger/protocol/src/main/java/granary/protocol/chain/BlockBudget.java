@@ -58,8 +58,9 @@ public final class BlockBudget {
         return fitsInBlock(batch) && fromSpare(batch) == 0;
     }
 
+    /** A charter that lowers the capacity can leave the spare in debt, which must hold up no reserved batch. */
     public boolean allows(BatchHeader batch) {
-        return fitsInBlock(batch) && spareDeficit + fromSpare(batch) <= 1000L * Block.maxWeight(capacity);
+        return fitsInBlock(batch) && fromSpare(batch) <= Math.max(0, 1000L * Block.maxWeight(capacity) - spareDeficit);
     }
 
     /** The batch must be one that the budget {@linkplain #allows allows}. */

@@ -116,6 +116,14 @@ class BlockBudgetTest {
         assertThat(budget.reserves(batch(new MemberId(0), 1))).isFalse();
     }
 
+    @Test
+    void theDebtThatALoweredCapacityLeavesInTheSpareHoldsUpNoReservation() {
+        var budget = new BlockBudget(THREE_MEMBERS, new Reservations(100_000_000, List.of()), 100);
+
+        assertThat(budget.allows(batch(SHARED, 1))).isFalse();
+        assertThat(budget.allows(batch(new MemberId(0), 1000))).isTrue();
+    }
+
     private static Capacity anyCapacity(Random random) {
         int members = 1 + random.nextInt(8);
         List<Integer> reservations = random.ints(members, 1, 4000).boxed().toList();

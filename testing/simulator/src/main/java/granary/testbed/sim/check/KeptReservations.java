@@ -17,16 +17,16 @@ import java.util.stream.IntStream;
  * thousandths of a unit.
  */
 final class KeptReservations {
-    private static final long BLOCK_UNITS = 16_384;
     private static final long BATCH_UNITS = 1_024;
 
     private Capacity capacity;
     private long[] levels;
-    private long spare = 1000 * BLOCK_UNITS;
+    private long spare;
     private long timeMillis;
 
     KeptReservations(Genesis genesis) {
         capacity = genesis.capacity();
+        spare = 1000 * blockUnits();
         timeMillis = genesis.createdMillis();
         levels = IntStream.range(0, genesis.members().size())
                 .mapToLong(this::depthOf)
@@ -38,9 +38,10 @@ final class KeptReservations {
         timeMillis = block.header().timeMillis();
         if (block.isOfRecovery()) {
             Arrays.setAll(levels, this::depthOf);
-            spare = 1000 * BLOCK_UNITS;
+            spare = 1000 * blockUnits();
         }
         long units = 0;
+        long spareBefore = spare;
         for (BatchHeader batch : block.batches()) {
             long weight = Math.max(16, Math.max(batch.work(), (batch.length() + 511) / 512));
             units += weight;
@@ -54,7 +55,8 @@ final class KeptReservations {
         }
 
         Violation.unless(
-                units <= BLOCK_UNITS && spare >= 0, () -> "block " + block.height() + " overdraws the reservations");
+                units <= blockUnits() && (spare >= 0 || spare == spareBefore),
+                () -> "block " + block.height() + " overdraws the reservations");
         Violation.unless(
                 isStatedBy(block.reservations()),
                 () -> "block " + block.height() + " misstates the reservations as " + block.reservations());
@@ -65,7 +67,9 @@ final class KeptReservations {
     /** What a member has drawn stays drawn, so a bucket that has become shallower may be in debt. */
     private void changeTo(Capacity next) {
         Arrays.setAll(levels, member -> levels[member] - depthOf(member));
+        spare -= 1000 * blockUnits();
         capacity = next;
+        spare += 1000 * blockUnits();
         levels = Arrays.copyOf(levels, next.reservations().size());
         Arrays.setAll(levels, member -> levels[member] + depthOf(member));
     }
@@ -78,16 +82,20 @@ final class KeptReservations {
                         depthOf(member),
                         levels[member] + millis * capacity.reservations().get(member)));
         long toMembers = Arrays.stream(levels).sum() - before;
-        spare = Math.min(1000 * BLOCK_UNITS, spare + millis * capacity.perSecond() - toMembers);
+        spare = Math.min(1000 * blockUnits(), spare + millis * capacity.perSecond() - toMembers);
     }
 
     private boolean isStatedBy(Reservations stated) {
         List<Integer> deficits = stated.memberDeficits();
-        return spare + stated.spareDeficit() == 1000 * BLOCK_UNITS
+        return spare + stated.spareDeficit() == 1000 * blockUnits()
                 && deficits.size() <= levels.length
                 && IntStream.range(0, levels.length)
                         .allMatch(member -> levels[member] + (member < deficits.size() ? deficits.get(member) : 0)
                                 == depthOf(member));
+    }
+
+    private long blockUnits() {
+        return Math.max(16_384, 16_384L * capacity.perSecond() / 70_000);
     }
 
     /** Two seconds of the member's rate, and at least one batch. */
