@@ -25,6 +25,8 @@ public final class LocalGateway {
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+UseG1GC",
+            "-XX:InlineSmallCode=1000",
+            "-XX:FreqInlineSize=100",
             "-Xms64m",
             "-Xmx1g",
             "-XX:+ExitOnOutOfMemoryError");
