@@ -1,6 +1,6 @@
 # B452: several heavy lanes stop reads when messages take nearly four seconds
 
-Found by the developer who fixed B382, in the simulator. This bug is open.
+Found by the developer who fixed B382, in the simulator.
 
 ## How it showed
 
@@ -15,13 +15,17 @@ By reading, a lying member can do the same: with junk that pushes out other piec
 
 ## Fix
 
-With 16 MiB for each holder the case passed. That was not kept: sixty holders could then fill 960 MiB of each executor's heap, where 80 MiB are planned, and a higher load would fail again.
-To cure it at any load, executors would have to learn of a block, with its certificate, before it is final. That is a change of the protocol, and was not tried.
+The room was counted in pieces' bytes, and a piece is a larger part of its batch in a smaller committee. So 1 MiB held the pieces of 20 MiB of batches with sixty holders, and of only 4 MiB with twelve.
+It is now the pieces of 20 MiB of batches at any size, and grows with the capacity. That is what such a network can carry: a block of at most 8 MiB each 8 s, while a batch waits about 20 s.
+
+Retries and hedges had no part in this bug. Giving each holder 16 MiB had also passed, but sixty could then have filled 960 MiB.
 
 ## Cost
 
-Only answers are lost, and none is wrong.
+None at full size, where the room is as it was. All holders together can fill about 60 MiB at any size, which the heap already allowed for.
+
+Members that offer more than such a network can carry, or liars' junk, can still push pieces out. A block that needs them costs a round trip, and its seal is then too old for reads while messages take over 3.75 s.
 
 ## Tests
 
-`SlowSealsTest.severalHeavyLanesDoNotStopReads` is expected to fail.
+`SlowSealsTest.severalHeavyLanesDoNotStopReads`, unchanged. An executor held at most 32 MiB of pieces in it. With four times its load the room was full, at 58 MiB, and its three reads were still answered. So they were with sixty holders, at its own load.

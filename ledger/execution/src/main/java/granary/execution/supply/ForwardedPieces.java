@@ -21,11 +21,11 @@ import java.util.TreeMap;
 final class ForwardedPieces {
     /** The unordered pieces that are kept from one storage node, at the standard capacity. */
     static final int MAX_PIECES_EACH = 256;
-    /** The total size of the unordered pieces that are kept from one storage node. */
-    static final int MAX_BYTES_EACH = 1 << 20;
-
-    /** Each further standard capacity adds room for the pieces of batches of this total size. */
-    private static final int FURTHER_BATCH_BYTES = 20 << 20;
+    /**
+     * The pieces of unordered batches of this total size are kept from each storage node, at the standard capacity. When
+     * messages take four seconds, that is what full blocks carry while a batch waits to be ordered.
+     */
+    static final int MAX_BATCH_BYTES = 20 << 20;
 
     /** This is longer than any true Merkle path, and keeps a forged one from taking memory outside the quota. */
     private static final int MAX_PATH_HASHES = 8;
@@ -49,8 +49,7 @@ final class ForwardedPieces {
 
     void sizeFor(Capacity capacity) {
         mostPiecesEach = capacity.scaled(MAX_PIECES_EACH);
-        mostBytesEach =
-                MAX_BYTES_EACH + (capacity.scaled(FURTHER_BATCH_BYTES) - FURTHER_BATCH_BYTES) / code.piecesNeeded();
+        mostBytesEach = capacity.scaled(MAX_BATCH_BYTES) / code.piecesNeeded();
     }
 
     /** Keeps the piece if it is this holder's own. Returns whether it was the last that its batch lacked. */

@@ -38,11 +38,12 @@ class ForwardedPiecesTest {
 
     @Test
     void largePiecesAreBoundedByTheirBytes() {
-        IntStream.range(0, 5).forEach(batch -> keep(FLOODER, batch, BatchHeader.MAX_LENGTH));
+        int fitting = ForwardedPieces.MAX_BATCH_BYTES / BatchHeader.MAX_LENGTH;
+        IntStream.rangeClosed(0, fitting).forEach(batch -> keep(FLOODER, batch, BatchHeader.MAX_LENGTH));
 
-        assertThat(forwarded.bytes()).isLessThanOrEqualTo(ForwardedPieces.MAX_BYTES_EACH);
+        assertThat(forwarded.bytes()).isLessThanOrEqualTo(ForwardedPieces.MAX_BATCH_BYTES / code.piecesNeeded());
         assertThat(forwarded.take(batch(0))).isEmpty();
-        assertThat(forwarded.take(batch(4))).containsOnlyKeys(FLOODER);
+        assertThat(forwarded.take(batch(fitting))).containsOnlyKeys(FLOODER);
     }
 
     @Test

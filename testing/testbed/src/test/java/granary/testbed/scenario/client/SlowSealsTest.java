@@ -15,7 +15,6 @@ import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -74,7 +73,6 @@ class SlowSealsTest {
 
     /** What is not checked ahead is more than an executor keeps of each holder's pieces. */
     @Test
-    @KnownBug(value = "B452", failsWith = "a read of a busy ledger")
     void severalHeavyLanesDoNotStopReads() {
         payers = TestGenesis.MEMBERS;
 
