@@ -1,6 +1,6 @@
 # B637: with thirteen executors, bursts of reads can swamp a narrow link
 
-Found by the developer who fixed [B636](B636-steady-reads-at-a-far-gateway.md), in the simulator. It is open, and older than that fix.
+Found by the developer who fixed [B636](B636-steady-reads-at-a-far-gateway.md), in the simulator. It is older than that fix.
 
 ## How it showed
 
@@ -13,16 +13,14 @@ This is read from the code, and was not measured. A burst makes reads late, so t
 
 ## Fix
 
-None was tried. Room that the executors share would let liars use up that of the honest ones.
+`HedgeGate` is one rule for the whole link. While replies keep coming in the order of their requests, a late read is only waiting for its turn, and is not hedged. It gets one more copy each time that the reply to a later request overtakes it. It is hedged freely once such a reply took under 150 ms, or none has come for as long.
+
+A liar could drip replies in order. So one read at a time is hedged regardless, and an honest reply to that overtakes all that the liar holds. Room that the executors share was rejected on paper, since liars could use up that of the honest ones.
 
 ## Cost
 
-None.
+Behind such a liar a read is hedged one round trip later. A liar that lets itself be overtaken can still cause copies on a narrow link.
 
 ## Tests
 
-`SteadyReadsTest.norIsItSwampedByThirteenExecutors` is expected to fail.
-
-## Attempts to break it
-
-None.
+`SteadyReadsTest.norIsItSwampedByThirteenExecutors`, unchanged. `norWhileAThirdOfThemAreSilent` is new. It failed, at 48%, while one overtaking opened the gate to a whole quorum. It failed at 0% with single copies, until repeats passed the gate too and replies older than 10 s counted as traffic.

@@ -169,8 +169,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B442](B442-a-recovery-reads-all-refusals-again.md) | After each timeout a recovery read all the refusals again, and more | fixed |
 | [B450](B450-a-forgery-wastes-forwarded-pieces.md) | One forged piece wasted the true ones that were forwarded with it | fixed |
 | [B451](B451-an-old-total-makes-pages-short.md) | An old total of a feed made long pages count as short | fixed |
-| [B452](B452-heavy-lanes-on-a-slow-network.md) | Several heavy lanes stop reads when messages take nearly four seconds | **open** |
-| [B453](B453-reads-in-a-full-queue.md) | On 1 Mbit/s, reads behind a backlog time out in the link's own queue | **open** |
+| [B452](B452-heavy-lanes-on-a-slow-network.md) | Several heavy lanes stop reads when messages take nearly four seconds | fixed |
+| [B453](B453-reads-in-a-full-queue.md) | On 1 Mbit/s, reads behind a backlog time out in the link's own queue | fixed |
 | [B460](B460-liars-starve-a-pin.md) | On a slow disk, liars' pins kept a snapshot from ever arriving | fixed |
 | [B461](B461-copies-that-were-asked-for.md) | A client slowed an honest executor's link for copies that it had asked for | fixed |
 | [B470](B470-full-blocks-never-final.md) | Full blocks were neither finalized nor nullified, turn after turn | fixed |
@@ -247,7 +247,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B631](B631-a-part-of-a-forgotten-file.md) | A part of a forgotten file does not get `DU01` | fixed |
 | [B635](B635-a-lost-round-of-echoes.md) | A stall and a reset leave a deadline of 14 s on a perfect network | fixed |
 | [B636](B636-steady-reads-at-a-far-gateway.md) | A far gateway that also serves 12 reads a second settles nothing | fixed |
-| [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | **open** |
+| [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | fixed |
 | [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | **open** |
 | [B645](B645-a-key-used-elsewhere-was-missed.md) | Another journal's payment was missed if the retry could not be signed, and its refusal was always missed | fixed |
 | [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |

@@ -14,6 +14,7 @@ import granary.client.peer.EpochCheck;
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.Floor;
 import granary.client.peer.LedgerClock;
+import granary.client.peer.LinkProbe;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.client.peer.WatchCounter;
@@ -374,6 +375,7 @@ public final class ClientMachine implements Machine {
                 resolve(executor, 1, one -> one.displaced(executor, displacement));
             case ClientMessage.Reply reply -> reads.reply(executor, reply);
             case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
+            case ChainMessage.Tip tip when LinkProbe.isAnswer(tip) -> receiptWatcher.onProbeAnswer(executor, tip);
             case ChainMessage.Tip tip -> present.reply(executor, tip);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply ->

@@ -16,7 +16,7 @@ public final class OwedResults {
      * What an executor's window falls to while its answers miss the receipt deadline. It also starts from this for
      * others' transactions, and at the executors that are kept for reads.
      */
-    private static final int LEAST_KEYS = 64;
+    public static final int LEAST_KEYS = 64;
 
     /**
      * An executor that owes no older result is asked at once about hidden parcels, up to the member's reservation. This
@@ -48,6 +48,7 @@ public final class OwedResults {
     private final Deque<Watch> watches = new ArrayDeque<>();
     private int window;
     private int owed;
+    private boolean quick;
     private long askedMillis = LedgerClock.NEVER;
     private long lateMillis = LedgerClock.NEVER;
 
@@ -74,6 +75,7 @@ public final class OwedResults {
         }
         if (nowMillis - askedMillis > FORGET_MILLIS) {
             window = firstKeys;
+            quick = false;
         }
         return window - owed;
     }
@@ -90,6 +92,11 @@ public final class OwedResults {
                 ? lateMillis
                 : Math.max(lateMillis, watches.getFirst().askedMillis + deadlineMillis);
         return nowMillis - sinceMillis <= FORGET_MILLIS;
+    }
+
+    /** Whether the executor answered its last watch in full so quickly that the link cannot have been full. */
+    public boolean wasQuick() {
+        return quick;
     }
 
     public void asked(int keys, long nowMillis) {
@@ -126,6 +133,7 @@ public final class OwedResults {
         owed -= keys;
         oldest.keys -= keys;
         if (oldest.keys == 0) {
+            quick = nowMillis - oldest.askedMillis < deadlineMillis / 4;
             watches.removeFirst();
         }
     }

@@ -39,11 +39,13 @@ final class OwedReplies {
     }
 
     private final Clock clock;
+    private final HedgeGate gate;
     private final int quorum;
     private final int size;
     private final Map<NodeId, Owed> byExecutor = new TreeMap<>();
 
-    OwedReplies(Committee executors, Clock clock) {
+    OwedReplies(Committee executors, Clock clock, HedgeGate gate) {
+        this.gate = gate;
         this.clock = clock;
         quorum = executors.quorum();
         size = executors.size();
@@ -61,6 +63,7 @@ final class OwedReplies {
     boolean replied(NodeId executor, long request, int leaves) {
         Owed owed = owedBy(executor);
         Request asked = owed.requests.remove(request);
+        gate.onReply(asked == null ? LedgerClock.NEVER : asked.askedMillis);
         if (asked != null) {
             owed.leaves -= asked.leaves;
             owed.repliedMillis = clock.steadyMillis();

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 
 /**
  * Sends read queries to executors and verifies their proofs. Each query goes to one executor. While it has no answer that
- * is proven and fresh, it is hedged to a quorum, and then to all.
+ * is proven and fresh, it is hedged to a quorum, and then to all, as far as the {@link HedgeGate} allows.
  *
  * <p>No executor's pace decides how long the client waits, or whom it asks. The wait is fixed unless most executors are
  * slow, and an executor that is late loses its place to the next in the order, never to the one that answered first.
@@ -95,6 +95,11 @@ public final class VerifiedReader {
         Clock.Timer late = Clock.Timer.NONE;
         Clock.Timer hedge = Clock.Timer.NONE;
         int round;
+        boolean probe;
+        /** When the first executor was asked, and when the last. */
+        long askedMillis;
+
+        long sentMillis;
 
         Open(ReadQuery<R, T> query, long request, long floorHeight, long queuedMillis, Consumer<Optional<T>> answer) {
             this.query = query;
@@ -130,6 +135,7 @@ public final class VerifiedReader {
     private final Floor floor;
     private final ExecutorSelector executors;
     private final OwedReplies owed;
+    private final HedgeGate gate;
     private final SequencedSet<Open<?, ?>> queued = new LinkedHashSet<>();
     private final SortedMap<Long, Open<?, ?>> asked = new TreeMap<>();
 
@@ -158,7 +164,8 @@ public final class VerifiedReader {
         this.floor = floor;
         this.executors = executors;
         nextRequest = RequestNumbers.firstIn(verifier.epoch());
-        owed = new OwedReplies(verifier.epoch().execution(), host.clock());
+        gate = new HedgeGate(host.clock());
+        owed = new OwedReplies(verifier.epoch().execution(), host.clock(), gate);
     }
 
     /** The answer is empty if no executor proved one in time. */
@@ -222,6 +229,7 @@ public final class VerifiedReader {
             Open<?, ?> read = queued.removeFirst();
             askedAhead.remove(read.request);
             asked.put(read.request, read);
+            read.askedMillis = host.clock().steadyMillis();
             reviewPreferred(read);
             for (NodeId first : firstFor(read)) {
                 if (owed.owes(first, read.request)) {
@@ -299,6 +307,7 @@ public final class VerifiedReader {
         long waitMillis = Math.clamp(2 * owed.usualMillis(), read.lateMillis(), Backoff.MAX_MILLIS);
         read.hedge = host.clock().after(Backoff.millisAfter(waitMillis, read.round), () -> {
             host.monitor().count("client.reads_hedged", 1);
+            read.probe |= !mayHedge(read) && gate.takeProbe();
             if (width(read) == executors.size()) {
                 repeat(read);
             }
@@ -326,9 +335,13 @@ public final class VerifiedReader {
         if (read.asked.size() < width(read)
                 && !read.asked.contains(executor)
                 && peerHealth.isUsable(executor)
-                && (read.asked.isEmpty() || owed.hasRoom(executor))) {
+                && (read.asked.isEmpty() || (owed.hasRoom(executor) && mayHedge(read)))) {
             send(read, executor);
         }
+    }
+
+    private boolean mayHedge(Open<?, ?> read) {
+        return read.probe || gate.isOpenFor(read.askedMillis, read.sentMillis);
     }
 
     /** Asks again where no reply is still to be expected. A request may also have been lost, so the oldest read asks everywhere. */
@@ -337,6 +350,7 @@ public final class VerifiedReader {
         for (NodeId executor : executors.first(executors.size())) {
             if (read.asked.contains(executor)
                     && owed.hasRoom(executor)
+                    && mayHedge(read)
                     && (oldest || !owed.owes(executor, read.request) || owed.hasLeftOut(executor, read.request))) {
                 send(read, executor);
             }
@@ -350,6 +364,7 @@ public final class VerifiedReader {
 
     private void transmit(Open<?, ?> read, NodeId executor) {
         read.awaited.add(executor);
+        read.sentMillis = host.clock().steadyMillis();
         owed.asked(executor, read.request, read.query.leaves());
         host.network().send(executor, read.message());
     }

@@ -2,11 +2,14 @@ package granary.client.submit;
 
 import granary.client.peer.ExecutorSelector;
 import granary.client.peer.LedgerClock;
+import granary.client.peer.LinkProbe;
+import granary.client.peer.OwedResults;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.limit.TokenBucket;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.transaction.TransactionKey;
@@ -61,12 +64,14 @@ public final class ReceiptWatcher {
     private final long deadlineMillis;
     private final TokenBucket samples;
     private final RepeatedWatches repeats;
+    private final LinkProbe link;
     private long newestSavedParcel = -1;
 
     public ReceiptWatcher(Host host, Epoch epoch, int member, ExecutorSelector executors) {
         Timing timing = epoch.timing();
         this.host = host;
         this.executors = executors;
+        link = new LinkProbe(host, timing);
         delayMillis = timing.delayMillis();
         deadlineMillis = timing.receiptDeadlineMillis();
         // There is a sample for each parcel that can leave before the first one is found to be late.
@@ -129,10 +134,14 @@ public final class ReceiptWatcher {
                 keys.add(parcel.firstOpenKey());
             }
         }
+        boolean fitsAnyLink = launched.stream().mapToInt(Parcel::openCount).sum() <= OwedResults.LEAST_KEYS;
+        if (!fitsAnyLink && launched.stream().anyMatch(parcel -> parcel.late)) {
+            link.send(quorumInTurn());
+        }
         if (!keys.isEmpty()) {
             host.network().sendToAll(quorumInTurn(), new ClientMessage.Watch(keys));
         }
-        repeats.send();
+        repeats.send(fitsAnyLink || link.isFree());
     }
 
     /**
@@ -197,6 +206,10 @@ public final class ReceiptWatcher {
     /** The executor has sent a message with this many results or signatures, which need not be true or new. */
     public void answered(NodeId executor, int count) {
         repeats.answered(executor, count);
+    }
+
+    public void onProbeAnswer(NodeId executor, ChainMessage.Tip tip) {
+        link.onAnswer(executor, tip);
     }
 
     public void connected(NodeId executor, List<Parcel> launched) {

@@ -74,7 +74,7 @@ final class RepeatedWatches {
 
     /**
      * These executors are to be asked about a parcel whose results seem hidden. The bound on a member's wait rests on
-     * that, so there is room for its whole reservation at any executor that is not far behind.
+     * that, so there is room for its whole reservation at any executor that is not far behind, unless the link is full.
      */
     void wantAtOnce(Parcel parcel, List<NodeId> executors) {
         for (Part part : partsOf(parcel, executors)) {
@@ -109,10 +109,10 @@ final class RepeatedWatches {
         owed.put(executor, firstWindow(executor));
     }
 
-    void send() {
+    void send(boolean linkIsFree) {
         late.values().removeIf(one -> one.parcel.openCount() == 0);
         if (!late.isEmpty()) {
-            owed.forEach(this::sendTo);
+            owed.forEach((executor, results) -> sendTo(executor, results, linkIsFree));
         }
     }
 
@@ -128,10 +128,11 @@ final class RepeatedWatches {
                 : new OwedResults(deadlineMillis);
     }
 
-    private void sendTo(NodeId executor, OwedResults results) {
+    private void sendTo(NodeId executor, OwedResults results, boolean linkIsFree) {
         long nowMillis = host.clock().steadyMillis();
         int room = results.room(nowMillis);
-        long roomIfHidden = Math.max(room, results.roomWithin(reservedKeys, nowMillis));
+        long roomIfHidden =
+                linkIsFree || results.wasQuick() ? Math.max(room, results.roomWithin(reservedKeys, nowMillis)) : room;
         if (roomIfHidden <= 0) {
             return;
         }

@@ -18,7 +18,6 @@ import granary.testbed.sim.cost.Costs;
 import granary.testbed.sim.cost.Hardware;
 import granary.testbed.sim.cost.WorkMeter;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,7 +43,6 @@ class ReadsBehindBulksTest {
 
     @ParameterizedTest
     @ValueSource(ints = {4, 2, 1})
-    @KnownBug(value = "B453", failsWith = "reads that timed out", controls = 2)
     void readsAreAnsweredWhileBulksAreRetried(int megabits) {
         ExecutionTuning tuning = ExecutionTuning.STANDARD.with(IndexMode.OFF);
         keys.genesis()

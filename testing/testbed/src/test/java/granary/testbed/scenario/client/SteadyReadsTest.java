@@ -2,10 +2,10 @@ package granary.testbed.scenario.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.peer.ExecutorSelector;
 import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.register.LeafRange;
 import granary.testbed.sim.NetworkSize;
-import granary.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A gateway reads the payers of two bulks again and again, while it serves plain reads at a steady rate. */
@@ -36,9 +36,17 @@ class SteadyReadsTest {
     }
 
     @Test
-    @KnownBug(value = "B637", failsWith = "percent of reads answered")
     void norIsItSwampedByThirteenExecutors() {
         stage = new Stage(NetworkSize.FULL);
+        stage.world.links().delay(envelope -> envelope.carries(Found.class) ? queueForMillis(22) : 0);
+
+        assertThat(percentAnswered()).as("percent of reads answered").isGreaterThanOrEqualTo(80);
+    }
+
+    @Test
+    void norWhileAThirdOfThemAreSilent() {
+        stage = new Stage(NetworkSize.FULL);
+        ExecutorSelector.order(stage.genesis, 0).subList(0, 4).forEach(silent -> stage.executorLags(silent, 3_600_000));
         stage.world.links().delay(envelope -> envelope.carries(Found.class) ? queueForMillis(22) : 0);
 
         assertThat(percentAnswered()).as("percent of reads answered").isGreaterThanOrEqualTo(80);
