@@ -32,6 +32,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.rows.TieredDisk;
+import granary.protocol.request.Priority;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
@@ -131,7 +132,7 @@ public final class ExecutionNode implements NodeMachine {
                 events);
         history = new ExecutorHistory(identity, host, disk, archive, index, chain);
         follower = chain.follower();
-        supply = new ExecutionQueue(verifier, host, evidenceStore, events);
+        supply = new ExecutionQueue(verifier, host, Priority.LIVE, evidenceStore, events);
         attestor = new Attestor(identity, host, evidenceStore, events);
         reader = chain.reader(supply, events::logGrew);
         repair = new HistoryRepair(

@@ -23,6 +23,7 @@ import granary.protocol.port.Monitor;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.LostRowsException;
+import granary.protocol.request.Priority;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
@@ -83,7 +84,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         this.index = index;
         epoch = verifier.epoch();
         Host background = host.with(new InBackground(host.workers())).with(new OnlyBlames(host.monitor()));
-        supply = new ExecutionQueue(verifier, background, evidenceStore, this);
+        supply = new ExecutionQueue(verifier, background, Priority.CATCHING_UP, evidenceStore, this);
         reader = chain.confirmedReader(background.workers(), supply, this::advance);
         host.workers().runInBackground(startingLedger, this::startFrom);
     }

@@ -6,30 +6,28 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.Committee;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
-import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.request.PageRequester;
+import granary.protocol.request.Request;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
  * Fills the log's gap from the top down, where each block's hash proves the next. It first looks on its own disk, and
- * then asks executors and orderers alternately, and their leavers, since any of them may lack the chain. Each
+ * then asks executors and orderers in turn, and their leavers, since any of them may lack the chain. Each
  * source has a turn of fixed length, so one that is silent or slow wastes only its share of the time.
  */
 final class LogBackfill {
@@ -46,17 +44,9 @@ final class LogBackfill {
     private final Disk disk;
     private final BlockLog log;
 
-    /** When each source was asked for the gap's present top. Each may answer once. */
-    private final Map<Peer, Long> askedMillis = new HashMap<>();
-
+    private final PageRequester pages;
     private LogGap wanted = LogGap.NONE;
     private Verifier verifier;
-    private List<List<Peer>> layers;
-    private Peer source;
-    private int turn;
-    private long turnEndsMillis;
-    private long waitMillis = LEAST_WAIT_MILLIS;
-    private Clock.Timer timeout = Clock.Timer.NONE;
     private boolean checking;
 
     LogBackfill(NodeIdentity identity, Host host, Disk disk, BlockLog log) {
@@ -64,28 +54,32 @@ final class LogBackfill {
         this.host = host;
         this.disk = disk;
         this.log = log;
-        layers = sourcesOf(identity);
-        turn = host.random().nextInt(Committee.MAX_SIZE);
-        source = NodeId.ordering(0);
+        pages = new PageRequester(
+                host,
+                Request.inTurn(sourcesOf(identity), host.random().nextInt(Committee.MAX_SIZE)),
+                LEAST_WAIT_MILLIS,
+                MOST_WAIT_MILLIS,
+                TURN_MILLIS);
     }
 
     void enter(NodeIdentity next) {
         verifier = next.verifier();
-        layers = sourcesOf(next);
-        source = NodeId.ordering(0);
+        pages.enterEpoch(sourcesOf(next));
     }
 
-    private static List<List<Peer>> sourcesOf(NodeIdentity identity) {
-        Epoch epoch = identity.epoch();
-        List<NodeId> left = epoch.terms()
-                .leaversSince(epoch.at(Math.max(0, epoch.number() - 1)).terms());
-        return Stream.of(Layer.EXECUTION, Layer.ORDERING)
-                .map(layer -> Stream.<Peer>concat(
-                                identity.others(layer).stream(),
-                                left.stream()
-                                        .filter(seat -> seat.layer() == layer)
-                                        .map(Guest::leaver))
-                        .toList())
+    /** Spreads the executors evenly among the orderers. */
+    private static List<Peer> sourcesOf(NodeIdentity identity) {
+        List<Peer> executors = withLeavers(identity, Layer.EXECUTION);
+        var sources = new ArrayList<>(withLeavers(identity, Layer.ORDERING));
+        int all = sources.size() + executors.size();
+        for (int i = 0; i < executors.size(); i++) {
+            sources.add(i * all / executors.size(), executors.get(i));
+        }
+        return sources;
+    }
+
+    private static List<Peer> withLeavers(NodeIdentity identity, Layer layer) {
+        return Stream.<Peer>concat(identity.others(layer).stream(), Guest.leavers(identity.epoch(), layer).stream())
                 .toList();
     }
 
@@ -97,8 +91,7 @@ final class LogBackfill {
             return;
         }
         wanted = gap;
-        askedMillis.clear();
-        timeout.cancel();
+        pages.stop();
         if (gap.blocks() > 0) {
             host.workers().runInBackground(() -> lowestOnDisk(gap), found -> {
                 if (gap.equals(log.gap())) {
@@ -110,14 +103,12 @@ final class LogBackfill {
 
     void receive(Peer sender, ChainSegment segment) {
         LogGap gap = log.gap();
-        if (checking || !gap.equals(wanted) || !segment.last().digest().equals(gap.digest())) {
+        if (checking
+                || !gap.equals(wanted)
+                || !segment.last().digest().equals(gap.digest())
+                || !pages.answered(sender)) {
             return;
         }
-        Long sinceMillis = askedMillis.remove(sender);
-        if (sinceMillis == null) {
-            return;
-        }
-        long tookMillis = host.clock().steadyMillis() - sinceMillis;
         checking = true;
         OrderingVerifier ordering = verifier.ordering();
         host.workers().runInBackground(() -> ordering.segmentEndingOn(gap.digest(), segment), verdict -> {
@@ -126,8 +117,7 @@ final class LogBackfill {
                 case Rejected<ChainSegment>(Fault fault) -> host.monitor().blame(sender, fault);
                 case Verified<ChainSegment> verified -> {
                     if (gap.equals(log.gap())) {
-                        waitMillis = Math.clamp(2 * tookMillis, LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS);
-                        timeout.cancel();
+                        pages.stop();
                         log.fill(verified);
                         log.sync();
                     }
@@ -161,30 +151,6 @@ final class LogBackfill {
     }
 
     private void ask() {
-        long nowMillis = host.clock().steadyMillis();
-        if (nowMillis >= turnEndsMillis) {
-            source = nextSource();
-            turnEndsMillis = nowMillis + TURN_MILLIS;
-        }
-        askedMillis.put(source, nowMillis);
-        host.network().send(source, new AncestorsRequest(wanted.fromHeight(), wanted.throughHeight()));
-        timeout.cancel();
-        timeout = host.clock().after(waitMillis, () -> {
-            turnEndsMillis = host.clock().steadyMillis();
-            ask();
-        });
-    }
-
-    /** Passes over nodes whose link is down. */
-    private Peer nextSource() {
-        for (int tries = 0; tries < 2 * Committee.MAX_SIZE; tries++) {
-            turn = (turn + 1) & Integer.MAX_VALUE;
-            List<Peer> layer = layers.get(turn % 2);
-            Peer next = layer.get(turn / 2 % layer.size());
-            if (host.network().isConnected(next)) {
-                return next;
-            }
-        }
-        return source;
+        pages.ask(new AncestorsRequest(wanted.fromHeight(), wanted.throughHeight()));
     }
 }

@@ -23,6 +23,7 @@ import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
+import granary.protocol.request.Priority;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,12 +48,17 @@ final class BatchFetcher {
     /** The ordered batches that have no verdict yet. */
     private final Map<Hash, BatchDelivery> awaited = new LinkedHashMap<>();
 
-    BatchFetcher(Verifier verifier, Host host, EvidenceStore evidenceStore, ExecutionQueue.Listener listener) {
+    BatchFetcher(
+            Verifier verifier,
+            Host host,
+            Priority priority,
+            EvidenceStore evidenceStore,
+            ExecutionQueue.Listener listener) {
         this.host = host;
         this.evidenceStore = evidenceStore;
         this.listener = listener;
         epoch = verifier.epoch();
-        fetcher = new PieceFetcher(verifier, host);
+        fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
         forwarded = new ForwardedPieces(verifier.batches().code(), epoch.capacity());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);

@@ -14,6 +14,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
+import granary.protocol.request.Priority;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.StorageVerifier;
@@ -76,11 +77,12 @@ public final class ExecutionQueue {
     private int startedWeight;
     private int startedBatches;
 
-    public ExecutionQueue(Verifier verifier, Host host, EvidenceStore evidenceStore, Listener listener) {
+    public ExecutionQueue(
+            Verifier verifier, Host host, Priority priority, EvidenceStore evidenceStore, Listener listener) {
         this.verifier = verifier;
         this.host = host;
         this.listener = listener;
-        batches = new BatchFetcher(verifier, host, evidenceStore, listener);
+        batches = new BatchFetcher(verifier, host, priority, evidenceStore, listener);
     }
 
     /** The blocks that are queued stay. Each is judged by the committees of its own epoch. */

@@ -80,7 +80,7 @@ public final class BlockSync {
             backfill.want(request, List.of());
             backfill.showIfUnanswered(request, certificates::highest);
         } else {
-            chain.highestGap().ifPresent(this::askFor);
+            chain.highestGap().ifPresentOrElse(this::askFor, logs::wantNothing);
         }
     }
 

@@ -6,13 +6,12 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Terms;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
-import java.util.HashSet;
+import granary.protocol.request.PageRequester;
+import granary.protocol.request.Request;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,48 +26,45 @@ final class LogFetcher {
     /** The next executor is asked for the blocks after this long. */
     private static final long RETRY_MILLIS = 500;
 
-    private final Host host;
     private final DeadlineTimer timer;
     private final List<Peer> sources;
-
-    /** Each request may be answered once, which bounds what an executor can make this node check. */
-    private final Set<Peer> asked = new HashSet<>();
-
+    private final PageRequester pages;
     private @Nullable Gap wanted;
-    private long nextMillis;
-    private int lastAsked;
+    private long askMillis;
+    private boolean asking;
     private boolean servedBySource;
 
     LogFetcher(NodeIdentity identity, Host host, DeadlineTimer timer) {
-        this.host = host;
         this.timer = timer;
         Epoch epoch = identity.epoch();
-        Terms before = epoch.at(Math.max(Epoch.FIRST_EPOCH, epoch.number() - 1)).terms();
-        sources = Stream.<Peer>concat(
-                        epoch.execution().nodes().stream(),
-                        epoch.terms().leaversSince(before).stream()
-                                .filter(seat -> seat.layer() == Layer.ORDERING)
-                                .map(Guest::leaver))
+        sources = Stream.<Peer>concat(epoch.execution().nodes().stream(), Guest.leavers(epoch, Layer.ORDERING).stream())
                 .toList();
-        lastAsked = identity.self().index();
+        pages = new PageRequester(
+                host, Request.inTurn(sources, identity.self().index()), RETRY_MILLIS, RETRY_MILLIS, 0);
     }
 
     void want(Gap gap) {
         if (!gap.equals(wanted)) {
             wanted = gap;
-            nextMillis = timer.nowMillis() + (servedBySource ? 0 : PEERS_FIRST_MILLIS);
+            pauseFor(servedBySource ? 0 : PEERS_FIRST_MILLIS);
         }
-        if (timer.hasCome(nextMillis)) {
-            Peer source = nextSource();
-            asked.add(source);
-            host.network().send(source, new AncestorsRequest(gap.fromHeight(), gap.throughHeight()));
-            nextMillis = timer.nowMillis() + RETRY_MILLIS;
-            timer.wakeBy(nextMillis);
+        if (!asking && timer.hasCome(askMillis)) {
+            asking = true;
+            pages.ask(new AncestorsRequest(gap.fromHeight(), gap.throughHeight()));
         }
     }
 
+    void wantNothing() {
+        wanted = null;
+        pauseFor(0);
+    }
+
     boolean acceptsAnswerFrom(Peer source) {
-        return asked.remove(source);
+        boolean awaited = pages.answered(source);
+        if (awaited) {
+            pauseFor(RETRY_MILLIS);
+        }
+        return awaited;
     }
 
     /** While these sources fill the gap, they are asked again without a wait. */
@@ -76,13 +72,9 @@ final class LogFetcher {
         servedBySource = sources.contains(source);
     }
 
-    private Peer nextSource() {
-        for (int tries = 0; tries < sources.size(); tries++) {
-            lastAsked = (lastAsked + 1) % sources.size();
-            if (host.network().isConnected(sources.get(lastAsked))) {
-                break;
-            }
-        }
-        return sources.get(lastAsked);
+    private void pauseFor(long millis) {
+        pages.stop();
+        asking = false;
+        askMillis = timer.nowMillis() + millis;
     }
 }

@@ -8,8 +8,10 @@ import granary.protocol.port.Host;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the nodes that a {@link ChainFollower} asks for blocks. A request waits at each of a few. The source that
@@ -34,14 +36,12 @@ final class BlockSources {
 
     private Committee servers;
     private int nextCandidate;
-    private int nextForHeaders;
 
     BlockSources(Host host, Committee servers, LongSupplier wantedHeight) {
         this.host = host;
         this.servers = servers;
         this.wantedHeight = wantedHeight;
         nextCandidate = host.random().nextInt(servers.size());
-        nextForHeaders = nextCandidate;
     }
 
     Layer layer() {
@@ -125,9 +125,14 @@ final class BlockSources {
     }
 
     /** The walk has a round of its own, or the requests for blocks could take every honest node's turn. */
-    NodeId candidateForHeaders() {
-        nextForHeaders = linkedAfter(nextForHeaders);
-        return servers.node(nextForHeaders);
+    List<NodeId> inStrides() {
+        return IntStream.range(0, servers.size())
+                .mapToObj(i -> servers.node((nextCandidate + i * stride()) % servers.size()))
+                .toList();
+    }
+
+    private int stride() {
+        return servers.size() % 7 == 0 ? 1 : 7;
     }
 
     private void keepFirst(int count) {
@@ -146,10 +151,9 @@ final class BlockSources {
      * apart.
      */
     private int linkedAfter(int index) {
-        int stride = servers.size() % 7 == 0 ? 1 : 7;
         int next = index;
         for (int tries = 0; tries < servers.size(); tries++) {
-            next = (next + stride) % servers.size();
+            next = (next + stride()) % servers.size();
             if (host.network().isConnected(servers.node(next))) {
                 break;
             }

@@ -3,18 +3,17 @@ package granary.protocol.follow;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage.Headers;
-import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
+import granary.protocol.request.PageRequester;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches pages of headers, from the lowest of the {@link FinalAnchors} down to the wanted block. Every page is asked of
@@ -31,16 +30,12 @@ final class HeaderWalk {
     private final Verifier verifier;
     private final Host host;
     private final FinalAnchors anchors;
-    private final long pageMillis;
-    private final Supplier<NodeId> nextOrderer;
+    private final PageRequester pages;
     private final Runnable arrived;
-
-    /** The orderers that have an open request from us. Each may answer once, which bounds what we queue and check. */
-    private final BitSet asked = new BitSet();
-
     private final SequencedMap<NodeId, Headers> unchecked = new LinkedHashMap<>();
-    private Clock.Timer timeout = Clock.Timer.NONE;
-    private boolean walking;
+    /** The anchor below which a page is being asked for. It is null unless the walk is under way. */
+    private @Nullable BlockHeader askedBelow;
+
     private boolean checking;
 
     HeaderWalk(
@@ -48,32 +43,34 @@ final class HeaderWalk {
             Host host,
             FinalAnchors anchors,
             long leastWaitMillis,
-            Supplier<NodeId> nextOrderer,
+            List<NodeId> orderers,
             Runnable arrived) {
         this.verifier = verifier;
         this.host = host;
         this.anchors = anchors;
-        pageMillis = Math.max(PAGE_MILLIS, leastWaitMillis);
-        this.nextOrderer = nextOrderer;
+        long pageMillis = Math.max(PAGE_MILLIS, leastWaitMillis);
+        pages = new PageRequester(host, orderers, pageMillis, pageMillis, 0);
         this.arrived = arrived;
     }
 
+    void changeTo(List<NodeId> orderers) {
+        pages.enterEpoch(orderers);
+    }
+
     void start() {
-        if (!walking) {
-            walking = true;
+        if (askedBelow == null || !anchors.walkFrom().equals(Optional.of(askedBelow))) {
             askNext();
         }
     }
 
     /** The anchors stay, so a later walk goes on from where this one stopped. */
     void stop() {
-        walking = false;
-        timeout.cancel();
+        askedBelow = null;
+        pages.stop();
     }
 
     void receive(NodeId orderer, Headers page) {
-        if (asked.get(orderer.index()) && !newsIn(page).isEmpty()) {
-            asked.clear(orderer.index());
+        if (!newsIn(page).isEmpty() && pages.answered(orderer)) {
             unchecked.put(orderer, page);
             checkNext();
         }
@@ -84,17 +81,13 @@ final class HeaderWalk {
     }
 
     private void askNext() {
-        timeout.cancel();
-        Optional<BlockHeader> from = anchors.walkFrom();
-        if (from.isEmpty()) {
-            walking = false;
+        askedBelow = anchors.walkFrom().orElse(null);
+        if (askedBelow == null) {
+            pages.stop();
             arrived.run();
-            return;
+        } else {
+            pages.ask(anchors.requestBelow(askedBelow));
         }
-        NodeId orderer = nextOrderer.get();
-        asked.set(orderer.index());
-        host.network().send(orderer, anchors.requestBelow(from.get()));
-        timeout = host.clock().after(pageMillis, this::askNext);
     }
 
     private void checkNext() {
@@ -120,7 +113,7 @@ final class HeaderWalk {
                     }
                 }
             }
-            if (walking) {
+            if (askedBelow != null) {
                 askNext();
             }
             checkNext();

@@ -80,7 +80,7 @@ public final class PieceFetcher {
                 storage.size());
     }
 
-    /** Returns a fetcher that keeps within the budget of the node's link. */
+    /** Returns a fetcher for repair or a replay, which keeps within the budget of the node's link. */
     public static PieceFetcher forRepair(Verifier verifier, Host host) {
         return new PieceFetcher(verifier, host, Priority.CATCHING_UP, MAX_TIMEOUT_MILLIS);
     }

@@ -70,11 +70,13 @@ final class SegmentChecker {
         this.host = host;
         this.sources = sources;
         this.listener = listener;
-        walk = new HeaderWalk(verifier, host, anchors, pageMillis, sources::candidateForHeaders, walked);
+        walk = new HeaderWalk(verifier, host, anchors, pageMillis, sources.inStrides(), walked);
     }
 
     void enter(Verifier next) {
         verifier = next;
+        walk.stop();
+        walk.changeTo(sources.inStrides());
         onHeadMoved();
     }
 

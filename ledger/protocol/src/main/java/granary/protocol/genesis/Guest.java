@@ -1,6 +1,7 @@
 package granary.protocol.genesis;
 
 import granary.protocol.codec.MalformedException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A newcomer or a leaver at the other end of a link, named by the seat that it awaits or had. */
@@ -49,5 +50,14 @@ public record Guest(Role role, NodeId seat) implements Peer {
     @Override
     public String toString() {
         return role + " " + seat;
+    }
+
+    /** Returns the nodes of that layer that lost their seats when the epoch began. */
+    public static List<Guest> leavers(Epoch epoch, Layer layer) {
+        Terms before = epoch.at(Math.max(Epoch.FIRST_EPOCH, epoch.number() - 1)).terms();
+        return epoch.terms().leaversSince(before).stream()
+                .filter(seat -> seat.layer() == layer)
+                .map(Guest::leaver)
+                .toList();
     }
 }

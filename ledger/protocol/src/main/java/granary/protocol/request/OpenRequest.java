@@ -117,6 +117,11 @@ public final class OpenRequest {
         rest(requester.recordOf(peer), policy.shunMillis());
     }
 
+    /** Nothing follows from the peer's answer, and it may be asked again in the next round. */
+    void unjudged(Peer peer) {
+        heard.remove(requester.recordOf(peer));
+    }
+
     /** The owner has what it wanted. Returns how many peers were late and never answered, which makes them suspect. */
     public int finish() {
         overdue.retainAll(awaited.keySet());
@@ -263,7 +268,7 @@ public final class OpenRequest {
 
     private void hedge() {
         overdue.addAll(awaited.keySet());
-        if (untried().stream().noneMatch(this::mayBeAsked)) {
+        if (untried().stream().noneMatch(source -> isConnected(source) && mayBeAsked(source))) {
             tried.clear();
         }
         toAsk = request.width(++timeouts);

@@ -28,7 +28,7 @@ import java.util.Set;
 /**
  * Serves final blocks to the chain's followers, and to nodes that fill in their history. It keeps one pending request for
  * each peer, and one for ancestors beside it, and answers when the blocks exist and the peer's rate limit allows. The disk is read only in the background,
- * and the limits bound what the main thread spends on sending. Members have a separate limit, so they cannot slow the
+ * and only for a link on which nothing waits. The limits bound what the main thread spends on sending. Members have a separate limit, so they cannot slow the
  * nodes.
  */
 public final class ChainServer {
@@ -138,7 +138,9 @@ public final class ChainServer {
         if (request.kind() == Kind.BLOCKS && chain.recent().reachesBackTo(request.fromHeight())) {
             parked.remove(slot);
             answer(peer, read(chain.recent(), request), 0);
-        } else if (reading.size() < MAX_READS_AT_ONCE && request.fromHeight() <= chain.writtenHeight()) {
+        } else if (reading.size() < MAX_READS_AT_ONCE
+                && host.network().isDrained(peer)
+                && request.fromHeight() <= chain.writtenHeight()) {
             parked.remove(slot);
             readFromDisk(peer, request);
         }
