@@ -144,6 +144,7 @@ final class ChunkFetcher {
             request.parts.put(chunk.part(), chunk.bytes());
             if (request.parts.size() < chunk.parts()) {
                 open.progressed(sender);
+                boundUnfinishedAnswers(sender);
                 return;
             }
         }
@@ -190,6 +191,16 @@ final class ChunkFetcher {
         }
         progressMillis = host.clock().steadyMillis();
         accept.get().run();
+    }
+
+    /** A request that seems lost frees its place at the peer, but the parts that came for it would still take memory. */
+    private void boundUnfinishedAnswers(Peer peer) {
+        List<Sent> unfinished = sent.values().stream()
+                .filter(request -> request.peer.equals(peer) && !request.parts.isEmpty())
+                .toList();
+        if (unfinished.size() > REQUESTS_PER_PEER) {
+            withdraw(unfinished.getFirst());
+        }
     }
 
     private List<Sent> sentFor(Job job) {

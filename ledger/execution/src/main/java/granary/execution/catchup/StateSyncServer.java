@@ -49,7 +49,7 @@ public final class StateSyncServer {
     /** For how long it is then served more slowly. */
     private static final long BEHIND_MILLIS = 250;
     /** The largest answer. */
-    private static final int MAX_ANSWER_BYTES = Chunk.MAX_PARTS * Chunk.MAX_PART_BYTES;
+    private static final int MAX_ANSWER_BYTES = (Chunk.MAX_PARTS - 1) * Chunk.MAX_PART_BYTES;
 
     /** The pin for this node's own checkpoint file is held under a name that no requester can have. */
     private static final Peer OWN_PIN = NodeId.ordering(0);

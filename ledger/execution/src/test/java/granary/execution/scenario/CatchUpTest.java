@@ -246,7 +246,10 @@ class CatchUpTest {
         List<ExecutionMessage.Chunk> parts = asker.received(ExecutionMessage.Chunk.class).stream()
                 .sorted(Comparator.comparingInt(ExecutionMessage.Chunk::part))
                 .toList();
-        int count = Math.ceilDiv(expected.size(), ExecutionMessage.Chunk.MAX_PART_BYTES);
+        int count = 1
+                + Math.ceilDiv(
+                        expected.size() - ExecutionMessage.Chunk.FIRST_PART_BYTES,
+                        ExecutionMessage.Chunk.MAX_PART_BYTES);
         assertThat(parts)
                 .map(ExecutionMessage.Chunk::part)
                 .isEqualTo(IntStream.range(0, count).boxed().toList());

@@ -37,8 +37,10 @@ public sealed interface ExecutionMessage extends Message {
 
     /** One of the parts of an answer, in the layout that {@link ChunkQuery} gives. No parts means "I do not hold that". */
     record Chunk(long request, int part, int parts, Bytes bytes) implements ChunkAnswer {
-        public static final int MAX_PARTS = 128;
+        public static final int MAX_PARTS = 129;
         public static final int MAX_PART_BYTES = 64 << 10;
+        /** The first of several parts fits in TCP's first window, so that the wait for it shows a queue and nothing else. */
+        public static final int FIRST_PART_BYTES = 4 << 10;
 
         public Chunk {
             MalformedException.require(
@@ -48,14 +50,15 @@ public sealed interface ExecutionMessage extends Message {
 
         /** An empty answer is a refusal. */
         public static List<Chunk> split(long request, byte[] answer) {
-            int parts = Math.ceilDiv(answer.length, MAX_PART_BYTES);
+            int unused = answer.length > MAX_PART_BYTES ? MAX_PART_BYTES - FIRST_PART_BYTES : 0;
+            int parts = Math.ceilDiv(answer.length + unused, MAX_PART_BYTES);
             if (parts == 0) {
                 return List.of(refusal(request));
             }
             return IntStream.range(0, parts)
                     .mapToObj(part -> {
-                        int from = part * MAX_PART_BYTES;
-                        int to = Math.min(answer.length, from + MAX_PART_BYTES);
+                        int from = Math.max(0, part * MAX_PART_BYTES - unused);
+                        int to = Math.min(answer.length, (part + 1) * MAX_PART_BYTES - unused);
                         return new Chunk(request, part, parts, Bytes.wrap(Arrays.copyOfRange(answer, from, to)));
                     })
                     .toList();

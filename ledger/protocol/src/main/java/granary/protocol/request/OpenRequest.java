@@ -126,7 +126,9 @@ public final class OpenRequest {
     public int finish() {
         overdue.retainAll(awaited.keySet());
         awaited.keySet().stream().filter(overdue::contains).forEach(this::suspect);
-        requester.onDelivered(request.bytes());
+        requester.onDelivered(
+                request.bytes(),
+                heard.stream().mapToLong(PeerRecord::queuedMillis).min().orElse(0));
         cancel();
         return overdue.size();
     }

@@ -91,9 +91,9 @@ public final class Requester {
         askMore();
     }
 
-    void onDelivered(long bytes) {
+    void onDelivered(long bytes, long queuedMillis) {
         if (policy.priority() == Priority.CATCHING_UP) {
-            budget.onDelivered(bytes, median(PeerRecord::queuedMillis));
+            budget.onDelivered(bytes, queuedMillis, median(PeerRecord::queuedMillis));
         }
     }
 
