@@ -205,6 +205,12 @@ class BenchIT {
                         .as(metric)
                         .isPositive();
             }
+
+            assertThat(granary("amend --admit Orchard --rekey-member 1"))
+                    .as(err::toString)
+                    .isZero();
+            summary = bench("--rate 100 --duration 2 --keyed");
+            assertThat(summary.get("saved")).isEqualTo(summary.get("offered"));
         } finally {
             granary("down");
         }
