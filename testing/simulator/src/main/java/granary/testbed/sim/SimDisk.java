@@ -39,6 +39,7 @@ public final class SimDisk {
     private long busyUntilMicros;
     private boolean full;
     private boolean shownRot;
+    private boolean tampered;
 
     /** What was durable at one moment. */
     public record Copy(List<Disk.Entry> entries, Map<ImmutableFiles.Name, SimFiles.Contents> files) {
@@ -91,6 +92,7 @@ public final class SimDisk {
 
     /** Changes the disk behind the machine's back, and durably. */
     public void tamper(Writes writes) {
+        tampered = true;
         apply(writes, visible);
         apply(writes, durable);
         world.observers().forEach(observer -> observer.madeDurable(node, writes));
@@ -131,6 +133,10 @@ public final class SimDisk {
 
     boolean isFull() {
         return full;
+    }
+
+    boolean wasTampered() {
+        return tampered;
     }
 
     boolean hasShownRot() {

@@ -161,7 +161,7 @@ final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
         } catch (UnreadableDataException problem) {
             process.onUnreadableData(problem);
         } catch (RuntimeException e) {
-            if (process.isHonest()) {
+            if (!process.mayStopItself()) {
                 throw new Violation(process + " threw " + e + " at " + world.elapsedMillis() + " ms", e);
             }
             world.note("faulty " + process + " threw " + e);

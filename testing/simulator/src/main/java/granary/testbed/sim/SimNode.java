@@ -298,7 +298,7 @@ public final class SimNode extends SimProcess {
 
     @Override
     void onDiskDamage(DiskDamagedException damage) {
-        if (!disk.hasShownRot() && isHonest()) {
+        if (!disk.hasShownRot() && !mayStopItself()) {
             throw new Violation(this + " took its sound disk for damaged", damage);
         }
         world.note(this + " finds its disk damaged");
@@ -309,7 +309,7 @@ public final class SimNode extends SimProcess {
 
     @Override
     void onUnreadableData(UnreadableDataException problem) {
-        if (isHonest() && badRelease == null) {
+        if (!mayStopItself() && badRelease == null) {
             throw new Violation(this + " cannot read what it wrote", problem);
         }
         world.note(this + " stops, because " + problem.getMessage());

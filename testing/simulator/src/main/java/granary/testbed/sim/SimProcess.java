@@ -126,7 +126,7 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
         }
     }
 
-    /** From now on the checkers expect nothing of this process, and if it throws, it only crashes. */
+    /** From now on the checkers expect nothing of this process, except that it keeps running. */
     public final void markFaulty() {
         honest = false;
         everFaulty = true;
@@ -218,6 +218,11 @@ public abstract sealed class SimProcess permits SimNode, SimClient {
             ends.forEach(LinkEnd::reconsiderRights);
             world.onDirectory(next.directory());
         }
+    }
+
+    /** Only a spoilt disk excuses that. A liar that died of its own bug would turn its attack into a mere crash. */
+    final boolean mayStopItself() {
+        return !honest && this instanceof SimNode node && node.disk().wasTampered();
     }
 
     abstract void onDiskDamage(DiskDamagedException damage);

@@ -118,7 +118,10 @@ public final class UncertifiedLeader extends ByzantineBehaviour {
     }
 
     private ChainSegment forged(Block wanted, ChainSegment segment) {
-        Block block = flawed(wanted, context.random().nextInt());
+        // An opening block has no batches to spoil.
+        Block block = wanted.header().isOpening()
+                ? wanted
+                : flawed(wanted, context.random().nextInt());
         return new ChainSegment(List.of(block), List.of(), finalizationOf(block.header(), segment.finalization()));
     }
 
