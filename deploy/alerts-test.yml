@@ -332,6 +332,34 @@ tests:
               runbook: docs/operations.md#view-deadline-stretched
       - {alertname: GranaryViewDeadlineStretched, eval_time: 26m}
 
+  - name: a member's machine stutters
+    interval: 1m
+    input_series:
+      - {series: 'granary_failed_turns_percent{job="granary", instance="a", leader="ordering:0"}', values: 10x19}
+      - {series: 'granary_failed_turns_percent{job="granary", instance="a", leader="ordering:1"}', values: 0x1 90x9 0x7}
+      - {series: 'granary_leader_info{job="granary", instance="a", leader="ordering:0", member="North"}', values: 1x19}
+      - {series: 'granary_leader_info{job="granary", instance="a", leader="ordering:1", member="South"}', values: 1x19}
+      - {series: 'granary_stalled_percent{job="granary", instance="b"}', values: 0x1 75x9 0x7}
+    alert_rule_test:
+      - {alertname: GranaryMemberSlow, eval_time: 6m}
+      - {alertname: GranaryNodeSlow, eval_time: 6m}
+      - alertname: GranaryMemberSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, leader: "ordering:1", member: South}
+            exp_annotations:
+              summary: "ordering:1, of South, is up but fails most of its turns as leader."
+              runbook: docs/operations.md#member-slow
+      - alertname: GranaryNodeSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: b}
+            exp_annotations:
+              summary: "b is stalled for over a quarter of the time."
+              runbook: docs/operations.md#node-slow
+      - {alertname: GranaryMemberSlow, eval_time: 14m}
+      - {alertname: GranaryNodeSlow, eval_time: 14m}
+
   - name: an orderer loses its disk
     interval: 1m
     input_series:

@@ -70,6 +70,24 @@ groups:
           summary: "{{ $labels.instance }} finds the network slower than genesis assumes, and gives leaders longer."
           runbook: docs/operations.md#view-deadline-stretched
 
+      - alert: GranaryMemberSlow
+        expr: |
+          (min by (job, leader) (granary_failed_turns_percent) >= 50)
+          * on (job, leader) group_right max by (job, leader, member) (granary_leader_info)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.leader }}, of {{ $labels.member }}, is up but fails most of its turns as leader."
+          runbook: docs/operations.md#member-slow
+
+      - alert: GranaryNodeSlow
+        expr: granary_stalled_percent >= 25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is stalled for over a quarter of the time."
+          runbook: docs/operations.md#node-slow
+
       - alert: GranaryNodeDown
         expr: up{job=~"granary.*"} == 0
         for: 1m

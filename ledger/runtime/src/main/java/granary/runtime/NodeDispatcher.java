@@ -25,6 +25,7 @@ import granary.runtime.metrics.ObservedNode.Connections;
 import granary.runtime.monitor.MetricsRegistry;
 import granary.runtime.monitor.ProcessStats;
 import granary.runtime.monitor.Release;
+import granary.runtime.monitor.StallMeter;
 import io.netty.channel.EventLoop;
 import java.util.Map;
 import java.util.Optional;
@@ -128,6 +129,9 @@ final class NodeDispatcher implements LinkListener {
             running = new RunningMachine(incarnation, machine);
             machine.start();
             incarnation.every(1000, this::status);
+            var stalls = new StallMeter(metrics, host.clock().steadyMillis());
+            incarnation.every(
+                    StallMeter.PERIOD_MILLIS, () -> stalls.onTimer(host.clock().steadyMillis()));
         });
         openLinks();
     }

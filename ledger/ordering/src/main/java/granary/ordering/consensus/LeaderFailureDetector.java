@@ -10,6 +10,7 @@ import granary.protocol.chain.Vote;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.OrderingMessage.Echo;
 import granary.protocol.port.Host;
+import granary.protocol.port.NodeIdentity;
 import java.util.OptionalLong;
 
 /**
@@ -25,16 +26,18 @@ final class LeaderFailureDetector {
     private final ViewDeadline deadline;
     private final VoterActivity voterActivity;
     private final VoteCollector voteCollector;
+    private final TurnHistory turns;
 
     LeaderFailureDetector(
-            NodeId self,
+            NodeIdentity identity,
             Host host,
             DeadlineTimer timer,
             ProposalSchedule schedule,
             ViewDeadline deadline,
             VoterActivity voterActivity,
             VoteCollector voteCollector) {
-        this.self = self;
+        self = identity.self();
+        turns = new TurnHistory(identity.epoch().ordering(), host.monitor());
         this.host = host;
         this.timer = timer;
         this.schedule = schedule;
@@ -103,6 +106,11 @@ final class LeaderFailureDetector {
 
     /** Adapts the deadline when the view gets its first certificate. */
     void onEnded(ViewState viewState, Vote certified) {
+        // A leader with no link is down, which costs no wait and is reported in other ways.
+        turns.onTurn(
+                viewState.leader,
+                certified.choice() == Vote.Choice.NULLIFY
+                        && (viewState.leader.equals(self) || host.network().isConnected(viewState.leader)));
         if (viewState.dueMillis != ViewState.NEVER) {
             deadline.onTurn(
                     viewState,

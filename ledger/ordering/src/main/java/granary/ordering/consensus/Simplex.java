@@ -133,8 +133,8 @@ public final class Simplex {
             step();
         });
         voterActivity = new VoterActivity(identity.epoch().ordering());
-        failureDetector = new LeaderFailureDetector(
-                identity.self(), host, timer, schedule, deadline, voterActivity, voteCollector);
+        failureDetector =
+                new LeaderFailureDetector(identity, host, timer, schedule, deadline, voterActivity, voteCollector);
         backfill = new BackfillClient(identity, host, timer, deadline);
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);

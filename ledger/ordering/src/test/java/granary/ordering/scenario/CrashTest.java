@@ -7,6 +7,7 @@ import granary.protocol.message.OrderingMessage;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.sim.SimConditions;
 import granary.testbed.sim.SimMessage;
+import granary.testbed.sim.SimMonitor;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -62,6 +63,26 @@ class CrashTest {
         int height = cluster.chain().size();
         cluster.world.runFor(3000);
         assertThat(cluster.view() - view).isLessThanOrEqualTo(cluster.chain().size() - height + 1);
+    }
+
+    @Test
+    void peersNameAStutteringLeaderUntilItRecoversAndNotOneThatIsDown() {
+        Cluster cluster = loaded(7);
+        cluster.orderer(1).crash();
+        for (int stutter = 0; stutter < 30; stutter++) {
+            cluster.orderer(2).pause();
+            cluster.world.runFor(350);
+            cluster.orderer(2).resume();
+            cluster.world.runFor(50);
+        }
+        SimMonitor witness = cluster.orderer(0).monitor();
+
+        assertThat(cluster.orderers().stream()
+                        .filter(node -> witness.metric("failed_turns_percent." + node.id()) >= 50))
+                .containsExactly(cluster.orderer(2));
+
+        cluster.world.runFor(10_000);
+        assertThat(witness.metric("failed_turns_percent.ordering:2")).isZero();
     }
 
     @Test

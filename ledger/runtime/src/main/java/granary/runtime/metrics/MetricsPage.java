@@ -44,6 +44,7 @@ final class MetricsPage {
         scrape.readiness(findings);
         node.lastMembership().ifPresent(scrape::membership);
         scrape.thresholds();
+        scrape.leaders();
         findings.peerStatuses().ifPresent(scrape::peerStatuses);
         findings.connections().ifPresent(scrape::connections);
         findings.space().ifPresent(scrape::space);
@@ -123,6 +124,18 @@ final class MetricsPage {
                         "granary_least_view_deadline_seconds",
                         "How long genesis gives a leader while the network is timely.")
                 .seconds(epoch.timing().viewDeadlineMillis());
+    }
+
+    private void leaders() {
+        page.gauge("granary_leader_info", "The member that runs each orderer.");
+        for (NodeId orderer : epoch.ordering().seated()) {
+            page.sample(
+                    1,
+                    "leader",
+                    orderer.toString(),
+                    "member",
+                    epoch.members().get(epoch.terms().seat(orderer).member()).name());
+        }
     }
 
     private void peerStatuses(Map<NodeId, State> states) {

@@ -29,6 +29,8 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
     /** A larger network lists only the nodes that need attention. */
     private static final int MOST_NODES_LISTED = 20;
 
+    private static final int MOST_SLOW_LISTED = 6;
+
     // Gains a line for every node. Off because 104 lines hide the few that matter. Turn it on to look up a healthy
     // node. There is no gain to measure, and no journal entry.
     @Option(names = "--all", description = "List every node, also of a large network.")
@@ -122,6 +124,11 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                         .filter(overview::isConvicted)
                         .map(report -> report.node().toString())
                         .toList());
+        status.put(
+                "slow",
+                SlowNode.among(network.epoch(), reports).stream()
+                        .map(SlowNode::asJson)
+                        .toList());
         status.put("epoch", network.epoch().number());
         status.put("genesis", network.genesisFile().toString());
         status.putAll(GatewayCommand.asJson(network.dir()));
@@ -190,6 +197,11 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         overview.margins().forEach(margin -> lines.add("  " + overview.inWords(margin)));
         lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
         lines.add("A ready node is intact through its height.");
+        List<SlowNode> slow = SlowNode.among(network.epoch(), reports);
+        slow.stream().limit(all ? slow.size() : MOST_SLOW_LISTED).forEach(node -> lines.add(node.inWords()));
+        if (!all && slow.size() > MOST_SLOW_LISTED) {
+            lines.add("%d more are slow, which --all lists.".formatted(slow.size() - MOST_SLOW_LISTED));
+        }
         lines.addAll(change.inWords());
         GatewayCommand.forPeople(network.dir()).ifPresent(gateway -> lines.add("\n" + gateway));
         return String.join("\n", lines);
