@@ -210,7 +210,7 @@ public final class ExecutionNode implements NodeMachine {
 
     @Override
     public void receive(Peer sender, Message message) {
-        if (message instanceof ChainMessage about) {
+        if (message instanceof ChainMessage about && !(about instanceof ChainMessage.Notarized)) {
             chain.receive(sender, about);
         } else if (sender instanceof ClientId client) {
             clients.route(client, message);

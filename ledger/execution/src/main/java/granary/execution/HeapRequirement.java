@@ -81,10 +81,10 @@ public record HeapRequirement(
     /**
      * The heap that is reserved for everything with a fixed bound. The sum of the fixed bounds, in MiB: what recent
      * blocks changed and the next checkpoints' patches 320, the undo log 192, results that are recent or not yet
-     * indexed 160, borrowed watches 96, forwarded pieces 80, blocks on their way in 64, the index's queue and state
+     * indexed 160, borrowed watches 96, forwarded pieces 80, blocks on their way in 96, the index's queue and state
      * sync 112, the register's buffers 32, and the recent uses of keys and the tables for signatures 32.
      */
-    private static final long WORKING_BYTES = 1088L << 20;
+    private static final long WORKING_BYTES = 1120L << 20;
 
     /**
      * The heap that is reserved for the block log. In MiB: three frames of blocks that decode to seven times their size 84, smaller

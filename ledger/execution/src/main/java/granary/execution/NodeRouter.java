@@ -11,6 +11,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Timing;
+import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
@@ -38,6 +39,9 @@ record NodeRouter(
             case Guest newcomer when message instanceof StorageMessage.SealRequest -> sendSeal(newcomer);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
             case NodeId node when node.layer() == Layer.STORAGE -> fromStorage(node, message);
+            case NodeId node
+            when node.layer() == Layer.ORDERING && message instanceof Notarized notarized ->
+                replica.get().filter(Replica::isAtTip).ifPresent(_ -> supply.receive(node, notarized));
             default -> host.monitor().unexpected(sender);
         }
     }

@@ -199,6 +199,7 @@ public final class Samples {
                 new ChainMessage.Ancestors(SEGMENT),
                 new ChainMessage.HeadersRequest(1, 2),
                 new ChainMessage.Headers(List.of(BLOCK_1.header(), BLOCK_2.header())),
+                new ChainMessage.Notarized(BLOCK_1, FINALIZATION),
                 new ChainMessage.TipRequest(-7),
                 new ChainMessage.Tip(-7, BLOCK_2.header(), FINALIZATION, FINALIZATION),
                 new ChainMessage.Tip(0, BlockHeader.first(GENESIS), null, null),

@@ -44,7 +44,11 @@ public final class LogServer {
             // A stopped log may have passed the base, and a reader that took its floor from there would wait in vain.
             case TipRequest(long nonce) ->
                 log.presentTip().filter(_ -> !recovery.isStopped()).ifPresent(tip -> sendTip(asker, nonce, tip));
-            case ChainMessage.Blocks _, ChainMessage.Ancestors _, ChainMessage.Headers _, Tip _ -> {
+            case ChainMessage.Notarized _,
+                    ChainMessage.Blocks _,
+                    ChainMessage.Ancestors _,
+                    ChainMessage.Headers _,
+                    Tip _ -> {
                 return false;
             }
         }

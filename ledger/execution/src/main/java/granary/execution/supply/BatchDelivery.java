@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A delivery is in one of three states.
  *
  * <ul>
- *   <li><b>Prefetching:</b> it is being checked from forwarded pieces, and no final block names it yet. It becomes
+ *   <li><b>Prefetching:</b> it is being checked from pieces that were forwarded or fetched early, and no final block names it yet. It becomes
  *       awaited or checked, or it is dropped if those pieces were false or it is never ordered.
  *   <li><b>Awaited:</b> a final block names it, and it is being fetched and checked. A batch that was not prefetched
  *       begins here. It becomes checked.
@@ -26,6 +26,9 @@ final class BatchDelivery {
     CertifiedBatch certified;
 
     long orderedMillis;
+
+    /** Whether {@link EarlyFetcher} has begun to fetch the batch, and has not got it. */
+    boolean lacksPieces;
 
     /** The transactions are null until the verdict, and empty if the batch is void. */
     @Nullable

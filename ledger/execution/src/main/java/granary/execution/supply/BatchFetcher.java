@@ -35,7 +35,7 @@ import java.util.SortedMap;
  * before their block comes, from the pieces that holders forward. Whatever is lacking when the block comes is fetched.
  * Forwarded pieces are kept until their batch has a verdict, so that a forgery among them costs no round trip.
  */
-final class BatchFetcher {
+final class BatchFetcher implements EarlyFetcher.Owner {
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
@@ -43,6 +43,7 @@ final class BatchFetcher {
     private final ForwardedPieces forwarded;
     private final PrefetchBudget prefetch;
     private final BatchChecker checker;
+    private final EarlyFetcher earlyFetcher;
     private Epoch epoch;
 
     /** The ordered batches that have no verdict yet. */
@@ -62,6 +63,7 @@ final class BatchFetcher {
         forwarded = new ForwardedPieces(verifier.batches().code(), epoch.capacity());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
+        earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
     }
 
     void enter(Verifier next) {
@@ -70,11 +72,27 @@ final class BatchFetcher {
         prefetch.enter(epoch);
         forwarded.sizeFor(epoch.capacity());
         checker.enter(next);
+        earlyFetcher.enter(next);
+    }
+
+    void onNotarized(List<CertifiedBatch> batches) {
+        earlyFetcher.onNotarized(batches);
+    }
+
+    @Override
+    public boolean isBusy() {
+        return !awaited.isEmpty();
+    }
+
+    @Override
+    public void onFetched(Unordered batch) {
+        checker.add(batch);
+        checker.dispatch();
     }
 
     /** Every block before this opening block has had its batches. */
     void onOpening(BlockHeader opening) {
-        prefetch.giveUpBefore(opening.epoch(), checker::withdraw);
+        prefetch.giveUpBefore(opening.epoch(), this::giveUp);
     }
 
     /** The caller has checked the certificate that these batches come from. */
@@ -85,7 +103,7 @@ final class BatchFetcher {
     }
 
     void advanceTo(long blockMillis) {
-        prefetch.advanceTo(blockMillis, checker::withdraw);
+        prefetch.advanceTo(blockMillis, this::giveUp);
         host.monitor().gauge("early_piece_bytes", forwarded.bytes());
         host.monitor().gauge("unordered_weight", prefetch.weight());
     }
@@ -98,6 +116,7 @@ final class BatchFetcher {
 
     void receive(Peer holder, Pieces answer) {
         fetcher.receive(holder, answer);
+        earlyFetcher.receive(holder, answer);
         checker.dispatch();
     }
 
@@ -108,6 +127,11 @@ final class BatchFetcher {
         }
     }
 
+    private void giveUp(Hash batch) {
+        earlyFetcher.cancel(batch);
+        var _ = checker.withdraw(batch);
+    }
+
     private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
@@ -115,8 +139,10 @@ final class BatchFetcher {
             fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
         } else if (prefetch.isChecking(batch)) {
             forwarded.keep(holder, batch, store);
-        } else if (prefetch.wants(batch, header) && forwarded.keep(holder, batch, store) && mayCheckAhead) {
-            BatchDelivery delivery = prefetch.admit(batch, header);
+        } else if (prefetch.wants(batch, header)) {
+            earlyFetcher.onForwarded(holder, batch, store.signedHeader());
+            BatchDelivery delivery =
+                    forwarded.keep(holder, batch, store) && mayCheckAhead ? prefetch.admit(batch, header) : null;
             if (delivery != null) {
                 checker.add(new Unordered(delivery, store.signedHeader(), holder, forwarded.copyOf(batch)));
             }
@@ -136,7 +162,8 @@ final class BatchFetcher {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
             Unordered unbegun = checker.withdraw(batch);
-            if (unbegun != null || early == null) {
+            if (unbegun != null || early == null || early.lacksPieces) {
+                earlyFetcher.cancel(batch);
                 host.monitor().count("batches_not_prefetched", 1);
                 checkOrFetch(delivery, certified, unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces());
             }

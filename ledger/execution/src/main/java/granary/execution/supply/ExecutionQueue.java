@@ -12,6 +12,7 @@ import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.request.Priority;
@@ -71,6 +72,7 @@ public final class ExecutionQueue {
     private final Host host;
     private final Listener listener;
     private final BatchFetcher batches;
+    private final NotarizedBlocks notarizedBlocks;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private final Deque<Started> started = new ArrayDeque<>();
     private Verifier verifier;
@@ -83,6 +85,7 @@ public final class ExecutionQueue {
         this.host = host;
         this.listener = listener;
         batches = new BatchFetcher(verifier, host, priority, evidenceStore, listener);
+        notarizedBlocks = new NotarizedBlocks(host, batches::onNotarized);
     }
 
     /** The blocks that are queued stay. Each is judged by the committees of its own epoch. */
@@ -93,6 +96,7 @@ public final class ExecutionQueue {
 
     /** The finalization is that of this very block, if there is one. */
     public void add(Block block, @Nullable VoteCertificate finalization) {
+        notarizedBlocks.onFinal(block.header());
         waiting.add(new Waiting(block, finalization, host.clock().steadyMillis()));
         startMore();
     }
@@ -103,6 +107,10 @@ public final class ExecutionQueue {
      */
     public void receive(NodeId holder, StorageMessage.Forwarded forwarded) {
         batches.receive(holder, forwarded, waiting.isEmpty());
+    }
+
+    public void receive(NodeId orderer, Notarized notarized) {
+        notarizedBlocks.receive(verifier, orderer, notarized);
     }
 
     public void receive(Peer holder, StorageMessage.Pieces pieces) {

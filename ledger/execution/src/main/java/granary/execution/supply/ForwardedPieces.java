@@ -77,6 +77,10 @@ final class ForwardedPieces {
         return pieces.size() == code.piecesNeeded();
     }
 
+    boolean has(Hash batch) {
+        return byBatch.containsKey(batch);
+    }
+
     /** Returns the batch's pieces by holder, and keeps them. */
     SortedMap<NodeId, Piece> copyOf(Hash batch) {
         return new TreeMap<>(byBatch.getOrDefault(batch, Collections.emptySortedMap()));

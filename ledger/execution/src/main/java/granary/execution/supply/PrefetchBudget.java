@@ -1,6 +1,7 @@
 package granary.execution.supply;
 
 import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Epoch;
@@ -29,7 +30,10 @@ final class PrefetchBudget {
     /** The same for a storage node's lane. This is four ticks of the busiest disperser's share of the standard capacity. */
     private static final int SHARED_LANE_WEIGHT = 2 * LANE_WEIGHT;
 
-    private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis) {}
+    /** The weight of notarized blocks' batches that may be fetched before they are final, besides the lanes' budgets. */
+    private static final int NOTARIZED_WEIGHT = 4 * Block.STANDARD_WEIGHT;
+
+    private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis, boolean isNotarized) {}
 
     private final Clock clock;
     private final long lifetimeMillis;
@@ -47,6 +51,7 @@ final class PrefetchBudget {
 
     private Epoch epoch;
     private long ledgerMillis;
+    private int notarizedWeight;
 
     PrefetchBudget(Epoch epoch, Clock clock) {
         this.epoch = epoch;
@@ -103,7 +108,19 @@ final class PrefetchBudget {
         }
         var delivery = new BatchDelivery(batch);
         laneWeights.merge(header.disperser(), header.weight(), Integer::sum);
-        admitted.put(batch, new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis));
+        admitted.put(batch, new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis, false));
+        return delivery;
+    }
+
+    /** Returns null if notarized blocks have too little of their budget left. */
+    @Nullable
+    BatchDelivery admitNotarized(Hash batch, BatchHeader header) {
+        if (notarizedWeight + header.weight() > epoch.capacity().scaled(NOTARIZED_WEIGHT)) {
+            return null;
+        }
+        var delivery = new BatchDelivery(batch);
+        notarizedWeight += header.weight();
+        admitted.put(batch, new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis, true));
         return delivery;
     }
 
@@ -127,7 +144,11 @@ final class PrefetchBudget {
         if (released == null) {
             return null;
         }
-        laneWeights.merge(released.header.disperser(), -released.header.weight(), Integer::sum);
+        if (released.isNotarized) {
+            notarizedWeight -= released.header.weight();
+        } else {
+            laneWeights.merge(released.header.disperser(), -released.header.weight(), Integer::sum);
+        }
         return released.delivery;
     }
 
@@ -152,6 +173,7 @@ final class PrefetchBudget {
     }
 
     int weight() {
-        return laneWeights.values().stream().mapToInt(Integer::intValue).sum();
+        return notarizedWeight
+                + laneWeights.values().stream().mapToInt(Integer::intValue).sum();
     }
 }

@@ -12,6 +12,7 @@ import granary.ordering.proposal.ProposalValidator;
 import granary.ordering.sync.BackfillClient;
 import granary.ordering.sync.BackfillServer;
 import granary.ordering.sync.BlockSync;
+import granary.ordering.sync.NotarizationAnnouncer;
 import granary.ordering.sync.ParentRelay;
 import granary.ordering.view.ActiveViews;
 import granary.ordering.view.DeadlineTimer;
@@ -90,6 +91,7 @@ public final class Simplex {
     private final BackfillClient backfill;
     private final BlockSync blockSync;
     private final ParentRelay relay;
+    private final NotarizationAnnouncer announcer;
     private final VoteBroadcaster broadcaster;
     private final Voter voter;
     private final RollbackCheck rollbackCheck;
@@ -138,6 +140,7 @@ public final class Simplex {
         backfill = new BackfillClient(identity, host, timer, deadline);
         blockSync = new BlockSync(identity, host, timer, tree, backfill, this::adopt, this::step);
         relay = new ParentRelay(identity, host, timer, deadline, activeViews, tree, voteCollector);
+        announcer = new NotarizationAnnouncer(identity, host, timer, deadline, tree);
         broadcaster = new VoteBroadcaster(identity, host.network(), voteSigner, tree, activeViews, this::onOwnVote);
         voter = new Voter(
                 identity.self(),
@@ -261,6 +264,7 @@ public final class Simplex {
         voter.step(viewState, tip, activeViews.sinceLastNotarized());
         failureDetector.watch(viewState);
         relay.sendToLeaders(viewState, tip);
+        announcer.step();
         askForWhatIsMissing(viewState, tip);
     }
 

@@ -1,5 +1,6 @@
 package granary.protocol.message;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
@@ -43,6 +44,9 @@ public sealed interface ChainMessage extends Message {
             return count > 0 && count <= headers.size() ? headers.subList(0, (int) count) : List.of();
         }
     }
+
+    /** An orderer tells executors, unasked, of a notarized block that is late in becoming final. */
+    record Notarized(Block block, VoteCertificate notarization) implements ChainMessage {}
 
     record TipRequest(long nonce) implements ChainMessage {}
 

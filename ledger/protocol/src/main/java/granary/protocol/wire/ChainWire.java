@@ -6,6 +6,7 @@ import static granary.protocol.wire.ProtobufFields.unpack;
 import static granary.protocol.wire.ProtobufFields.unpackAll;
 import static granary.protocol.wire.ProtobufFields.unpackIfAny;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.chain.VoteCertificate;
@@ -16,6 +17,7 @@ import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.ChainMessage.BlocksRequest;
 import granary.protocol.message.ChainMessage.Headers;
 import granary.protocol.message.ChainMessage.HeadersRequest;
+import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.wire.generated.ChainProto.Chain;
@@ -36,6 +38,9 @@ final class ChainWire {
             case Ancestors(var segment) -> out.setAncestors(pack(segment));
             case Headers(var headers) ->
                 out.setHeaders(Chain.Headers.newBuilder().addAllHeaders(packAll(headers)));
+            case Notarized(var block, var notarization) ->
+                out.setNotarized(
+                        Chain.Notarized.newBuilder().setBlock(pack(block)).setNotarization(pack(notarization)));
             case TipRequest(var nonce) -> out.setTipRequest(nonce);
             case Tip(var nonce, var header, var finalization, var latest) ->
                 out.setTip(Chain.Tip.newBuilder()
@@ -64,6 +69,10 @@ final class ChainWire {
                         in.getAncestorsRequest().getThroughHeight());
             case ANCESTORS -> new Ancestors(unpack(in.getAncestors(), ChainSegment::read));
             case HEADERS -> new Headers(unpackAll(in.getHeaders().getHeadersList(), BlockHeader::read));
+            case NOTARIZED ->
+                new Notarized(
+                        unpack(in.getNotarized().getBlock(), Block::read),
+                        unpack(in.getNotarized().getNotarization(), VoteCertificate::read));
             case TIP_REQUEST -> new TipRequest(in.getTipRequest());
             case TIP ->
                 new Tip(

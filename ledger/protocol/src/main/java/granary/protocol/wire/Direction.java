@@ -67,6 +67,7 @@ public record Direction(End from, End to) {
     private boolean carriesChain(Envelope envelope) {
         return switch (envelope.getChain().getKindCase()) {
             case BLOCKS, ANCESTORS, HEADERS, TIP -> from == End.ORDERER || from == End.EXECUTOR;
+            case NOTARIZED -> is(End.ORDERER, End.EXECUTOR);
             case BLOCKS_REQUEST, ANCESTORS_REQUEST, HEADERS_REQUEST, TIP_REQUEST, KIND_NOT_SET -> true;
         };
     }

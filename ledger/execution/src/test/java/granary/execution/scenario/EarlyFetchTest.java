@@ -1,0 +1,117 @@
+package granary.execution.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Reservations;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signature;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage.Notarized;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.transaction.Transaction;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What executors fetch while ordering is stalled. */
+class EarlyFetchTest {
+    private final ExecutionLayer layer = new ExecutionLayer(1, new TestGenesis(new NetworkSize(4, 60, 4)));
+    private final SimWorld world = layer.world;
+    private final ChainWithStorage chain = layer.chain;
+    private final Transaction transfer = layer.transfer(3, 4, 1);
+    private final SignedHeader batch = layer.disperse(transfer);
+
+    @Test
+    void aNotarizedBlocksBatchNeedsNoHolderOnceItIsFinal() {
+        announce(world.genesis().ordering().quorum());
+        assertThat(layer.executors()).allMatch(node -> node.monitor().metric("transactions_applied") == 0);
+
+        expectItToRunWithoutHolders();
+    }
+
+    @Test
+    void norDoesABatchThatWaitedWithTooFewForwardedPieces() {
+        forwardFromHalfOfTheHolders(List.of(batch));
+        world.runFor(800);
+
+        expectItToRunWithoutHolders();
+    }
+
+    @Test
+    void tooFewVotesFetchNothing() {
+        announce(world.genesis().ordering().quorum() - 1);
+
+        assertThat(requests()).isEmpty();
+        assertThat(layer.executors())
+                .allMatch(node -> node.monitor().blames().stream()
+                        .anyMatch(blame -> blame.peer().equals(NodeId.ordering(0))));
+    }
+
+    @Test
+    void aForgedHeaderFetchesNothingAndCostsItsLaneNothing() {
+        forwardFromHalfOfTheHolders(List.of(new SignedHeader(batch.header(), Signature.of(new byte[Signature.BYTES]))));
+        world.runFor(800);
+
+        assertThat(requests()).isEmpty();
+        assertThat(layer.executors()).allMatch(node -> node.monitor().metric("unordered_weight") == 0);
+    }
+
+    @Test
+    void aLaneWhoseBatchesCannotBeFetchedIsSoonLeftAlone() {
+        world.links().drop(envelope -> envelope.carries(StorageMessage.Pieces.class));
+        forwardFromHalfOfTheHolders(Stream.generate(() -> layer.disperse(layer.transfer(1, 2, 1)))
+                .limit(60)
+                .toList());
+        world.runFor(2200);
+        List<Hash> asked = requests();
+        world.runFor(3000);
+
+        assertThat(asked.stream().distinct())
+                .hasSizeBetween(4, 4 * layer.executors().size());
+        assertThat(requests()).isEqualTo(asked);
+    }
+
+    private void announce(int voters) {
+        BlockHeader tip = chain.tip();
+        Block block = Block.after(
+                tip, tip.view() + 10, tip.timeMillis() + 1, chain.certificate(List.of(batch)), Reservations.FULL);
+        Vote vote = Vote.toNotarize(block.header().view(), block.digest());
+        var notarization = new VoteCertificate(vote, world.keys().signedBy(Layer.ORDERING, voters, vote));
+        chain.orderers().getFirst().sendToAll(world.genesis().execution().nodes(), new Notarized(block, notarization));
+        world.runFor(300);
+    }
+
+    private void forwardFromHalfOfTheHolders(List<SignedHeader> batches) {
+        world.links()
+                .drop(envelope -> envelope.carries(StorageMessage.Forwarded.class)
+                        && envelope.from() instanceof SimNode holder
+                        && holder.id().index() % 2 == 0);
+        chain.forward(batches);
+    }
+
+    private void expectItToRunWithoutHolders() {
+        world.links().drop(envelope -> envelope.carries(StorageMessage.Pieces.class));
+
+        long height = layer.order(List.of(batch), List.of(transfer)).height();
+
+        assertThat(layer.inquirer(0).receiptFrom(layer.executor(0), transfer).height())
+                .isEqualTo(height);
+    }
+
+    private List<Hash> requests() {
+        return chain.storage().stream()
+                .flatMap(node -> node.received(StorageMessage.PieceRequest.class).stream())
+                .map(StorageMessage.PieceRequest::batch)
+                .toList();
+    }
+}
