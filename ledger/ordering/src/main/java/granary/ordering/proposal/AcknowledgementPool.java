@@ -179,7 +179,7 @@ public final class AcknowledgementPool {
         for (Entry entry : named) {
             if (entry.holders.get(part.holder())) {
                 if (isOfOneLane(named)) {
-                    entry.loneParts.putIfAbsent(part.holder(), part);
+                    entry.loneParts.merge(part.holder(), part, (kept, next) -> DearBatches.further(entry, kept, next));
                 }
             } else if (takesPlace(entry, part.holder())) {
                 news |= join(entry, part, listing, nowMillis);

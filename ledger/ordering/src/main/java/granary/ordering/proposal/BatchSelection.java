@@ -94,6 +94,7 @@ final class BatchSelection {
             int maxBytes,
             BlockBudget budget,
             List<AcknowledgementPool.Entry> certified,
+            Set<Principal> flooding,
             LaneUsage usage,
             UnexecutedWeight queue,
             long spareRoom) {
@@ -111,7 +112,6 @@ final class BatchSelection {
                 .forEach(entry -> byLane.computeIfAbsent(entry.header().disperser(), _ -> new Waiting())
                         .batches
                         .add(entry));
-        Set<Principal> flooding = RoomReservations.floodingLanes(certified);
         byLane.forEach((lane, waiting) -> {
             waiting.floods = flooding.contains(lane);
             waiting.weight = usage.weightOf(lane);
@@ -124,7 +124,7 @@ final class BatchSelection {
 
     /** Selects the batches, and charges the budget for them. */
     CertificateBuilder select() {
-        var reserved = new Pass(this::fitsReservation, Waiting::weightAndRoom);
+        var reserved = new Pass(this::fitsReservation, this::usageAfterNextBatch);
         var spare = new Pass(this::fitsSpare, lane -> lane.weight);
         for (int shareBytes = firstShareBytes; shareBytes < 2 * maxBytes; shareBytes *= 2) {
             servePlaces(shareBytes);
@@ -152,6 +152,13 @@ final class BatchSelection {
             }
         }
         takeWhatSharesTheSignatures();
+    }
+
+    /** As in fair queuing, a lane is ranked by where its next batch would leave it, so a cheap batch does not wait for dear ones. */
+    private long usageAfterNextBatch(Waiting lane) {
+        AcknowledgementPool.Entry next = lane.batches.peek();
+        return lane.weightAndRoom()
+                + (next == null ? 0 : ROOM_PER_PRICE * quoteFor(next).bytes() / 2);
     }
 
     private CertificatePrices.Quote quoteFor(AcknowledgementPool.Entry entry) {

@@ -83,10 +83,20 @@ public final class BlockBuilder {
 
     /** Most batches of a lane that floods are left out, so they make no other batch cheaper. */
     private CertificatePrices pricesAmong(List<AcknowledgementPool.Entry> waiting) {
-        Set<Principal> flooding = RoomReservations.floodingLanes(waiting);
+        Set<Principal> flooding = room.floodingLanes(waiting);
         return pool.prices(waiting.stream()
                 .filter(entry -> !flooding.contains(entry.header().disperser()))
                 .toList());
+    }
+
+    /** A lane in a block that is not final yet has had its turn. Otherwise it would go first in every block until that one is final. */
+    private LaneUsage usageAt(Ancestry.Known tip) {
+        List<AcknowledgementPool.Entry> certified = pool.certifiedOrJustOrdered();
+        List<SignedHeader> inTip = certified.stream()
+                .filter(entry -> tip.batches().contains(entry.id))
+                .map(entry -> entry.signed)
+                .toList();
+        return inTip.isEmpty() ? usage : usage.with(inTip, pool.prices(certified));
     }
 
     private long timeAfter(Ancestry.Known tip) {
@@ -128,7 +138,8 @@ public final class BlockBuilder {
                             maxBytes,
                             budget,
                             certified,
-                            usage,
+                            room.floodingLanes(certified),
+                            usageAt(tip),
                             pressure.queueForLeader(tip, view),
                             pressure.spareRoom(tip, view))
                     .select();

@@ -3,6 +3,7 @@ package granary.ordering.proposal;
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertificateBuilder.Part;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
@@ -20,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -50,10 +50,13 @@ final class DearBatches {
     private static final int PRICED_PER_LANE = SignAlone.MAX_OF_LANE;
 
     /**
-     * A member's batches pile up from when this many have neither a place nor a quorum of answers. A lane whose batches
-     * pile up gets a turn to be signed alone, unless it floods, and they then share one quorum of signatures.
+     * A member's batches pile up from when this many have no place. A lane whose batches
+     * pile up gets turns to be signed alone, and they then share one quorum of signatures.
      */
-    private static final int PILE = 3;
+    private static final int PILE = 2;
+
+    /** A pile begins with a batch that has waited this many ticks, so none forms while blocks have room. */
+    private static final int PILE_TICKS = 2;
 
     /** What is known of a batch's price, and who has been asked about it. It lasts for a receipt deadline. */
     private static final class Review {
@@ -90,6 +93,30 @@ final class DearBatches {
                 host.clock().steadyMillis());
     }
 
+    /** Returns that one of a holder's answers which names more of the batches after this one. */
+    static Part further(AcknowledgementPool.Entry entry, Part kept, Part next) {
+        return namedAfter(entry, next) > namedAfter(entry, kept) ? next : kept;
+    }
+
+    /** Whether a quorum of answers for later batches of its lane name the batch, so that it needs no signatures of its own. */
+    static boolean sharesLaterAnswers(AcknowledgementPool.Entry entry, int quorum) {
+        return entry.loneParts.size() >= quorum
+                && entry.loneParts.values().stream()
+                                .filter(answer -> namedAfter(entry, answer) > 0)
+                                .count()
+                        >= quorum;
+    }
+
+    /** Whether the lane's reservation can pay for that weight at once. Batches that go into different blocks share no signatures. */
+    static boolean fitsOneBlock(Epoch epoch, Principal lane, int weight) {
+        return lane instanceof MemberId(int member)
+                && weight <= BlockBudget.depthOf(epoch.capacity().reservations().get(member));
+    }
+
+    private static int namedAfter(AcknowledgementPool.Entry entry, Part answer) {
+        return answer.ids().size() - 1 - answer.ids().indexOf(entry.id);
+    }
+
     /** The batches come oldest first. A holder that has not answered is asked again after a receipt deadline. */
     void askForLoneSignatures(List<AcknowledgementPool.Entry> waiting, CertificatePrices prices) {
         long nowMillis = host.clock().steadyMillis();
@@ -114,7 +141,7 @@ final class DearBatches {
         int dearBytes = AvailabilityCertificate.maxBytes(epoch.storage()) / DEAR_DIVISOR;
         var seenOfLane = new HashMap<Principal, Integer>();
         var pileOfLane = new HashMap<Principal, Integer>();
-        Set<Principal> flooding = RoomReservations.floodingLanes(waiting);
+        var weightOfLane = new HashMap<Principal, Integer>();
         var dear = new ArrayList<Review>();
         for (AcknowledgementPool.Entry entry : waiting) {
             Principal lane = entry.header().disperser();
@@ -126,11 +153,16 @@ final class DearBatches {
                     review.pricedParts = parts;
                     review.isDear = unshared.bytesFor(entry.signed) > dearBytes;
                 }
-                review.isPiledUp = lane instanceof MemberId
-                        && !flooding.contains(lane)
+                review.isPiledUp = fitsOneBlock(
+                                epoch,
+                                lane,
+                                weightOfLane.merge(lane, entry.header().weight(), Integer::sum))
                         && !entry.hasPlace()
-                        && entry.loneParts.size() < epoch.storage().quorum()
-                        && pileOfLane.merge(lane, 1, Integer::sum) >= PILE;
+                        && (pileOfLane.containsKey(lane)
+                                || nowMillis - entry.vouchedMillis
+                                        >= PILE_TICKS * epoch.timing().tickMillis())
+                        && pileOfLane.merge(lane, 1, Integer::sum) >= PILE
+                        && entry.loneParts.size() < epoch.storage().quorum();
                 if (review.isDear || review.isPiledUp) {
                     dear.add(review);
                 }

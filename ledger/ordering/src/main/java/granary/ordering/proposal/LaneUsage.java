@@ -4,6 +4,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.genesis.Principal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -21,7 +22,20 @@ final class LaneUsage {
         }
         weight.replaceAll((_, used) -> used * 7 / 8);
         certificateBytes.replaceAll((_, used) -> used * 7 / 8);
-        for (SignedHeader signed : block.certificate().batches()) {
+        bill(block.certificate().batches(), prices);
+    }
+
+    /** Returns a copy that also counts these batches. */
+    LaneUsage with(List<SignedHeader> batches, CertificatePrices prices) {
+        var copy = new LaneUsage();
+        copy.weight.putAll(weight);
+        copy.certificateBytes.putAll(certificateBytes);
+        copy.bill(batches, prices);
+        return copy;
+    }
+
+    private void bill(List<SignedHeader> batches, CertificatePrices prices) {
+        for (SignedHeader signed : batches) {
             Principal lane = signed.header().disperser();
             weight.merge(lane, (long) signed.header().weight(), Long::sum);
             certificateBytes.merge(lane, prices.bytesFor(signed), Long::sum);

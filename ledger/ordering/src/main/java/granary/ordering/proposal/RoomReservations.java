@@ -15,14 +15,15 @@ import java.util.Set;
  * rate. Once it has the price of a waiting batch, it pays, and the batch gets the next place in one queue of all lanes.
  * Leaders serve that queue first, so nothing that is paid for later can pass the batch, unless its lane floods.
  *
- * <p>A batch that is ordered without a place is paid for then. So a lane that has been taking more than its share earns
- * no places, whichever leaders it showed its batches to. Every orderer keeps its own queue, and no vote depends on it.
+ * <p>A batch that is ordered without a place is paid for then, from the lane's savings alone. So a lane that takes more than
+ * its share has none, whichever leaders it showed its batches to, but still earns a place by waiting.
+ * Every orderer keeps its own queue, and no vote depends on it.
  */
 final class RoomReservations {
     /** All lanes together earn a block's room in this many ticks, since not every tick yields a block. */
     private static final int TICKS_PER_BLOCK = 2;
 
-    /** A lane saves up, or owes, at most what it earns in this time. Only a batch that is dearer is saved up for longer. */
+    /** A lane saves up at most what it earns in this time. Only a batch that is dearer is saved up for longer. */
     private static final long DEPTH_MILLIS = 1500;
 
     /**
@@ -31,6 +32,7 @@ final class RoomReservations {
      */
     private static final int MAX_UNPLACED = 8;
 
+    private final Epoch epoch;
     private final long bytesPerSecond;
 
     /** For each lane, the time by the steady clock at which it has earned all that it has paid. */
@@ -42,15 +44,26 @@ final class RoomReservations {
     private long nextPlace;
 
     RoomReservations(Epoch epoch) {
+        this.epoch = epoch;
         bytesPerSecond = Math.ceilDiv(
                 1000L * AvailabilityCertificate.maxBytes(epoch.storage()),
                 TICKS_PER_BLOCK * epoch.timing().tickMillis() * epoch.lanes().size());
     }
 
-    /** Returns the lanes that have too many batches waiting without a place. */
-    static Set<Principal> floodingLanes(List<AcknowledgementPool.Entry> waiting) {
+    /**
+     * Returns the lanes that have too many batches waiting without a place. Batches that share one answer count as one, as far
+     * as the lane's reservation lets one block take them.
+     */
+    Set<Principal> floodingLanes(List<AcknowledgementPool.Entry> waiting) {
         var unplaced = new HashMap<Principal, Integer>();
-        waiting.forEach(entry -> unplaced.merge(entry.header().disperser(), entry.hasPlace() ? 0 : 1, Integer::sum));
+        var weights = new HashMap<Principal, Integer>();
+        for (AcknowledgementPool.Entry entry : waiting) {
+            Principal lane = entry.header().disperser();
+            boolean isFree = DearBatches.fitsOneBlock(
+                            epoch, lane, weights.merge(lane, entry.header().weight(), Integer::sum))
+                    && DearBatches.sharesLaterAnswers(entry, epoch.storage().quorum());
+            unplaced.merge(lane, entry.hasPlace() || isFree ? 0 : 1, Integer::sum);
+        }
         unplaced.values().removeIf(count -> count <= MAX_UNPLACED);
         return unplaced.keySet();
     }
@@ -79,7 +92,7 @@ final class RoomReservations {
 
     /** Charges a lane for a batch that was ordered without a place. */
     void charge(Principal lane, long bytes, long nowMillis) {
-        evenMillis.put(lane, Math.min(paidMillis(lane, bytes, nowMillis), nowMillis + DEPTH_MILLIS));
+        evenMillis.put(lane, Math.min(paidMillis(lane, bytes, nowMillis), nowMillis));
     }
 
     private long paidMillis(Principal lane, long bytes, long askedMillis) {

@@ -27,7 +27,6 @@ import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +141,6 @@ class ScatteredJunkTest {
     }
 
     @Test
-    @KnownBug(value = "B640", failsWith = "the longest wait of three processes")
     void soIsALaneOfThreeReplicasOnSlowerLinks() {
         // The waits lie close to the bound, so whether one case exceeds it depends on the draws.
         for (int linkMillis : new int[] {50, SLOWER_LINK_MILLIS}) {
@@ -160,7 +158,6 @@ class ScatteredJunkTest {
 
     /** Only the batches that are cut a second or more after the stall count. */
     @Test
-    @KnownBug(value = "B640", failsWith = "the longest wait of two processes")
     void soItIsAfterOrderingHasStalled() {
         startLedger();
         long stallMillis = world.elapsedMillis() + 2000;
