@@ -78,7 +78,7 @@ so holders that sign each batch apart waste no room.
 
 Each member's lane earns 3.7 kB a second, which is its equal part of a block in every second tick, and saves up 1.5 s of that. A certified batch that the lane can pay for gets the next
 *place* in one queue, which every orderer keeps for itself and serves first when it leads. A batch keeps its place when it misses the block of its tick, and so becomes dear.
-A batch that is ordered without a place is paid for then, so a lane that takes more than its share earns no places, whichever leaders it shows its batches to.
+A batch that is ordered without a place is paid for then, from its lane's savings, so a lane that takes more than its share has none, whichever leaders it shows its batches to.
 
 Other batches take turns at the room that is left. A lane with more than eight of them *floods*: it gets no places, those that it has are not served, its batches make no others cheaper, and it has little room beyond the first third of the certificate,
 because a full block takes several round trips to send. Liars can choose not to flood, and can then fill blocks, but only behind the places.
@@ -87,7 +87,7 @@ A member can be over its share through no fault of its own: if no other lane has
 If both hold, one batch could need over a third of the certificate. So when a waiting batch is *dear*, which is over an eighth of the certificate with nobody to share it,
 each orderer asks its holders to acknowledge it alone (`SignAlone`). The forty honest holders answer, and it then needs about 3 kB whatever the liars do. An orderer gives at most
 eight turns a tick, and the lane whose last turn is longest ago goes first. A turn asks about the lane's newest dear batch, and each answer also names up to fifteen of the lane's batches before it.
-A member's lane that does not flood also gets a turn when three of its batches have neither a place nor such answers, however cheap each is. They then share one quorum of signatures.
+A member's lane also gets a turn when two of its batches wait without a place, however cheap each is. They then share one quorum of signatures, and [count as one](bugs/B640-two-processes-behind-full-blocks.md#the-second-fix) towards a flood.
 
 ## The argument
 
@@ -102,7 +102,7 @@ A member's lane that does not flood also gets a turn when three of its batches h
    If a liar kept its block or the notarization from anybody, honest orderers relay both unasked, in time for the next leader's 3δ.
 5. **Ordering: 3δ.** The honest leader includes the batch, because it is within a reservation and a window that nobody else can draw on, and has [a place](#room-in-the-certificate)
    that no later batch can take. Proposal, notarization and finalization take δ each. After a long run of faulty leaders the places take several blocks, oldest first.
-   That these stay within the bound is [measured](bugs/B240-room-in-the-certificate.md#tests), not proved, and B640 breaks it. Nor has the sum a term for a dear batch,
+   That these stay within the bound is [measured](bugs/B240-room-in-the-certificate.md#tests), not proved. Nor has the sum a term for a dear batch,
    which was measured to cost about a tick, and 0.6 s if every lane has them.
 6. **Reaching the executors: 5δ.** The block takes δ to reach five honest executors, and their echoes take δ. One that lacks the block asks them for it, which
    takes 2δ, and its own echo takes δ. The five have meanwhile fetched the pieces that were not forwarded, in 2δ. If fewer get the block or the pieces,

@@ -1,6 +1,6 @@
 # B640: a member with two processes waits behind full blocks
 
-Found by a tester of earlier fixes, in the simulator. It is partly fixed, and still open.
+Found by a tester of earlier fixes, in the simulator. It is fixed, in two steps. [The second](#the-second-fix) replaces some rules of the first.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ One process waited 0.9 s, and 1.4 s with 45 ms links, of which the bound allows 
 A lane that is alone in its ticks needs 2.6 kB of signatures for each, and earns 3.7 kB a second. So its batches take turns, and two processes soon have over eight without a place.
 The honest lane then counts as flooding: it gets no places, and little room beyond a third of the certificate.
 
-## Fix
+## The first fix
 
 When three batches of a member's lane have neither a place nor a quorum of answers, and the lane does not flood, it gets a turn to be signed alone (`DearBatches.PILE`). An answer names the lane's earlier batches,
 so the pile needs one quorum of signatures, and is ordered before the lane floods.
@@ -58,3 +58,37 @@ So is `soIsALaneOfThreeReplicasOnSlowerLinks`: [three processes](../three-replic
 ## Attempts to break it
 
 Only its author has tried. Batches that reach the holders in different orders waited 1.0 s, and 0.9 s with scattered junk as well. The stall broke it, as above. Faulty leaders were not combined with this attack.
+
+## The second fix
+
+Blocks' traces showed three more causes. A lane in a block that was not yet final went first again, so each liar had three turns in a row. A batch kept a holder's first answer, so a pile
+needed several quorums of signatures. And a lane that was over its share owed 1.5 s, so it never earned a place.
+
+| Rule | |
+|---|---|
+| A lane's usage counts the blocks that are not final | `BlockBuilder.usageAt` |
+| A batch keeps the answer that names most later batches. A pile gets turns even if its lane floods, and batches that share an answer count as one | `DearBatches`, `RoomReservations` |
+| A pile is two batches, once the first has waited two ticks. So none forms while blocks have room | `DearBatches` |
+| Lanes are ranked by their usage after the next batch, as in fair queuing | `BatchSelection` |
+| A lane owes nothing. A batch without a place takes only its savings | `RoomReservations.charge` |
+
+No vote, message or format changed. The figures are the longest simulated time from a cut to its final block, in ms, with seed 1. Three processes sent for 10 s, and in the last three rows for 4.5 s. The limit is 1,520.
+
+| Each row adds to the one before | Three processes, 50 ms links | Two processes, from 1 s after a stall of 2 s |
+|---|---:|---:|
+| The first fix | 1,596 | over the limit |
+| Blocks that are not final count | 1,215 | over 4,000 |
+| Turns for lanes that flood | | over 4,000 |
+| The longest answer is kept | | 2,686 |
+| One answer counts once | 1,413 | 588 |
+| The answer that reaches furthest, and answered batches count towards a pile | 1,745 | 389 |
+| A pile of two | 1,699 | 190 |
+| Ranked after the next batch | 1,490 | 489 |
+| **No debt** | **1,287** | **386** |
+
+The first column is noisy, so the last row was also run with five other seeds, delays and spacings of three processes: 937 to 1,199 ms.
+
+**What failed.** At first any answered batches counted as one. Hoards of full batches then earned places ahead of honest lanes, though each could only be ordered alone, and `searched-hoard-and-hide` had 391,000 late in a million, against 164,000.
+Batches now share only as far as their lane's reservation lets one block take them, which gave 97,000. [The tail](../the-tail.md) has all the kept attacks, and what the rules cost there.
+
+Both marked tests of `ScatteredJunkTest` pass unchanged.

@@ -1,6 +1,6 @@
 # B666: after a stall, a flood's backlog takes longer to run than the bound allows
 
-Found by the developer who fixed [B665](B665-a-caught-holder-is-not-replaced.md), by changing one move of a tester's searched attack, in the simulator. It is open.
+Found by the developer who fixed [B665](B665-a-caught-holder-is-not-replaced.md), by changing one move of a tester's searched attack, in the simulator. It is fixed.
 
 ## How it showed
 
@@ -31,7 +31,18 @@ We count it as a bug all the same. These are the links on which the bound is mea
 
 ## Fix
 
-None yet. These were tried, each in one run with the seed above.
+Executors use the stall to fetch and check (`EarlyFetcher`), while no final block waits for a batch.
+
+- Orderers announce a notarized block that is late in becoming final (`Notarized`), f + 1 of them to each executor. Its batches have a budget of their own, four blocks' weight, which adds 40 MiB to the heap.
+- A batch that has waited 550 ms with too few forwarded pieces is fetched within its lane's budget. This covers the stalls in which nothing is notarized. Nobody has promised such a batch, so the fetch gives up, and its lane gets no other for 30 s.
+
+Neither decides what runs. In the attack above, with seed 1, the six blocks that became final together after the ten leaders had all run 260 ms later, and the first five after 120 ms.
+
+Notarized blocks that are abandoned keep their part of the budget for up to 30 s, unless their batches are ordered later. Liars who filled it that way would bring back the old wait. No kept attack does, and no search was made for one.
+
+## What failed before
+
+These were tried, each in one run with the seed above.
 
 | Change | Attack | Longest wait, s | |
 |---|---|---:|---|
@@ -40,18 +51,16 @@ None yet. These were tried, each in one run with the seed above.
 | The fetcher's timeout is twice the median answer, and not three times | This one | 3.27 | It diverged in the same way. It would also put more copies on a full link |
 
 No change to the timeout can leave more than 0.07 s to spare, since that is the margin when no holder fails. A cure has to shrink the work that is left when a stall ends.
-Executors could fetch notarized blocks before they are final, or the liars' own windows could be smaller. Each changes the protocol, and neither was tried.
-
-## Cost
-
-Nothing was changed.
+Executors could fetch notarized blocks before they are final, or the liars' own windows could be smaller. The fix does the first.
 
 ## Tests
 
 `FloodAndPauseTest` replays the run. It depends on three late blocks coming just before the ten leaders, so any change of timing may make it pass without curing anything.
 [The echo](../echo.md) was such a change. The run now takes 3.80 s, and seeds 41411 to 41425 take 3.18 to 3.91 s, so the test lost its mark and kept its seed and limit.
-Nothing was done about the cause, and nobody checked that the ten leaders still follow blocks that are not final. The bug stays open.
+Nothing was done about the cause, and nobody checked that the ten leaders still follow blocks that are not final. 
+`LateFinalityTest` has the cause by itself, on 4/4/4 with narrow links: for two seconds blocks are notarized but not final, and nothing is forwarded. The longest wait is 2.98 s. With the announcements dropped it is 3.80 s,
+which is over the bound, and the test demands that too.
 
 ## Attempts to break it
 
-There is no fix to attack. Nothing was run on real processes.
+Only [the kept attacks](../the-tail.md). Nothing was run on real processes.

@@ -249,6 +249,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B636](B636-steady-reads-at-a-far-gateway.md) | A far gateway that also serves 12 reads a second settles nothing | fixed |
 | [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | fixed |
 | [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | **open** |
+| [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | **open** |
+| [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | fixed |
 | [B645](B645-a-key-used-elsewhere-was-missed.md) | Another journal's payment was missed if the retry could not be signed, and its refusal was always missed | fixed |
 | [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |
 | [B650](B650-paid-by-number-then-a-moved-iban.md) | A payment that was made by number was made again once its debtor's IBAN had moved | fixed |
@@ -262,7 +264,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B663](B663-entries-restored-without-their-cursor.md) | Entries that are restored without their cursor stop the follower | fixed |
 | [B664](B664-a-working-folder-that-becomes-a-link.md) | A stand-in is missed if the working folder was no link at first | fixed |
 | [B665](B665-a-caught-holder-is-not-replaced.md) | A holder that one fetch had caught was not replaced in the others | fixed |
-| [B666](B666-a-backlog-behind-silent-holders.md) | After a stall, a flood's backlog takes longer to run than the bound allows | **open** |
+| [B666](B666-a-backlog-behind-silent-holders.md) | After a stall, a flood's backlog takes longer to run than the bound allows | fixed |
 | [B670](B670-a-garbled-row-that-was-paid.md) | `pay` ended with 2 for a paid file whose paid rows were garbled | fixed |
 | [B671](B671-two-large-files-share-a-tag.md) | A large file with nothing in common with a forgotten one escaped `DU01` | fixed |
 | [B672](B672-advice-that-pays-a-run-again.md) | `pay` advised an earlier run's name for a run that was half paid | fixed |
@@ -312,6 +314,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B824](B824-old-keys-that-name-an-id.md) | An old key that named the caller's own id could be cancelled after it had paid | fixed |
 | [B930](B930-ready-before-a-second-fence.md) | An orderer said `ready` just before a boundary fenced it again | fixed |
 | [B970](B970-block-0-under-a-later-charter.md) | Block 0 was rebuilt under a later charter | fixed |
+| [B1100](B1100-a-liar-that-died-at-an-opening-block.md) | The lie `uncertified` crashed its teller at an opening block, unnoticed | fixed |
 | [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
 
 ## What the fixes cost together

@@ -26,6 +26,7 @@
  * the certificates since, go to those whose votes do not show that they have them ({@code ParentRelay}). No other is relayed: a
  * node that lacks one asks for it ({@code BackfillClient}), and one that is stuck repeats its votes and the certificate that
  * opened its view ({@code VoteBroadcaster}). A node far behind jumps to the tip and fills in history below it ({@code BlockSync}).
+ * Executors are shown a notarized block that is late in becoming final ({@code NotarizationAnnouncer}).
  *
  * <h2>Epochs</h2>
  *
