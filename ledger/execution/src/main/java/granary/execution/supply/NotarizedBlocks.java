@@ -1,8 +1,5 @@
 package granary.execution.supply;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
-
 import granary.protocol.certificate.AvailabilityCertificate;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
@@ -18,6 +15,8 @@ import granary.protocol.verify.Verifier;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Checks the notarized blocks that orderers announce. Such a block decides only what is fetched early, and never what runs. */

@@ -1,11 +1,8 @@
 package granary.ordering.sync;
 
-import org.jspecify.annotations.Nullable;
-
 import granary.ordering.chain.BlockTree;
 import granary.ordering.view.DeadlineTimer;
 import granary.ordering.view.ViewDeadline;
-import granary.ordering.view.ViewState;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Committee;
@@ -14,6 +11,7 @@ import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows executors a notarized block that has missed its finalization, so that they fetch its batches meanwhile. Otherwise
@@ -66,11 +64,13 @@ public final class NotarizationAnnouncer {
         if (notarization == null || notarization.view() <= tree.certificates().finalizedView()) {
             return;
         }
-        Block block = tree.pending().get(notarization.view(), notarization.vote().block());
+        Block block =
+                tree.pending().get(notarization.view(), notarization.vote().block());
         if (block != null) {
             unannounced = null;
             if (!block.isEmpty()) {
-                List<NodeId> listening = executors.stream().filter(host.network()::hasRoom).toList();
+                List<NodeId> listening =
+                        executors.stream().filter(host.network()::hasRoom).toList();
                 host.network().sendToAll(listening, new Notarized(block, notarization));
             }
         }

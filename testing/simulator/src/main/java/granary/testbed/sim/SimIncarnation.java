@@ -2,6 +2,7 @@ package granary.testbed.sim;
 
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.ReleaseTooOldException;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.DirectoryHost;
 import granary.protocol.membership.Roster;
@@ -161,7 +162,7 @@ final class SimIncarnation implements Clock, Network, Workers, DirectoryHost {
         } catch (UnreadableDataException problem) {
             process.onUnreadableData(problem);
         } catch (RuntimeException e) {
-            if (!process.mayStopItself()) {
+            if (!process.mayStopItself() && (process.isHonest() || !(e instanceof ReleaseTooOldException))) {
                 throw new Violation(process + " threw " + e + " at " + world.elapsedMillis() + " ms", e);
             }
             world.note("faulty " + process + " threw " + e);

@@ -27,6 +27,7 @@ import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import granary.testkit.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * send each holder different junk. In all ticks, fourteen others send thin batches to twenty of the holders. The twenty
  * lying holders sign for those apart, and pad their acknowledgements just enough to fill every block.
  */
+@Slow(seconds = 150)
 class ScatteredJunkTest {
     private static final int MEMBERS = 45;
     private static final int FIRST_LIAR = 40;
