@@ -60,6 +60,11 @@ public final class WriteCoalescingDisk implements Disk {
     }
 
     @Override
+    public void reclaim(byte[] from, byte[] until) {
+        disk.reclaim(from, until);
+    }
+
+    @Override
     public ImmutableFiles files() {
         return disk.files();
     }

@@ -33,6 +33,18 @@ public interface Disk {
 
     byte @Nullable [] get(byte[] key);
 
+    /**
+     * Reads a value that is about to be moved into a file and deleted, and that peers can replace. Damage then reads as absence,
+     * and costs only that value. Otherwise the nodes that convert an old ledger together might all lose their databases.
+     */
+    default byte @Nullable [] salvage(byte[] key) {
+        try {
+            return get(key);
+        } catch (DiskDamagedException _) {
+            return null;
+        }
+    }
+
     /** The first entries with {@code from <= key < until}, comparing bytes as unsigned. */
     List<Entry> scan(byte[] from, byte[] until, int limit);
 
@@ -45,6 +57,9 @@ public interface Disk {
 
     /** Calls back once these writes, and all before them, will survive a loss of power. */
     void sync(Writes writes, Runnable durable);
+
+    /** Says that much has just been deleted between these keys, so that the disk soon frees the space even if little else is written. */
+    default void reclaim(byte[] from, byte[] until) {}
 
     /** The files of closed history that lie beside this disk's keys, and are kept when those are damaged. */
     default ImmutableFiles files() {

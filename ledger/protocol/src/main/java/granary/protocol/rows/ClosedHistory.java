@@ -147,6 +147,8 @@ public final class ClosedHistory {
         filedInRound = true;
         host.monitor().count("history.files_filed", 1);
         disk.write(writes.append(job.check().keptRows()), () -> {
+            layout.tables()
+                    .forEach(table -> disk.reclaim(layout.firstKey(table, number), layout.firstKey(table, number + 1)));
             if (job.purpose() == FilingJob.Purpose.ADOPT && job.check().stillHolds()) {
                 job.kind().onAdopted(number);
             }

@@ -65,6 +65,11 @@ public final class TieredDisk implements Disk {
         return database.files();
     }
 
+    @Override
+    public void reclaim(byte[] from, byte[] until) {
+        database.reclaim(from, until);
+    }
+
     Disk database() {
         return database;
     }

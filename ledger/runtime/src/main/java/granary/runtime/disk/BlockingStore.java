@@ -27,6 +27,9 @@ public interface BlockingStore extends AutoCloseable {
      */
     void checkFiles();
 
+    /** Does as {@link Disk#reclaim} says, in the background. Any thread may call this method, and it never waits. */
+    default void reclaim(byte[] from, byte[] until) {}
+
     /** Runs a full compaction, and waits for it to finish. */
     void compact();
 

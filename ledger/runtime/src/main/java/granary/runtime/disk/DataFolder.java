@@ -170,7 +170,7 @@ public final class DataFolder implements AutoCloseable {
         try {
             PinnedFolder folder = pinned();
             HistoryFolder.deleteDrafts(folder.path());
-            long freeBytes = folder.path().toFile().getUsableSpace();
+            long freeBytes = DamagedCopies.makeRoom(folder.path(), ROOM_TO_START_BYTES);
             if (freeBytes < ROOM_TO_START_BYTES) {
                 throw new DiskFailedException("the disk is full: %d MiB are free under %s, and the node needs %d"
                         .formatted(freeBytes >> 20, path, ROOM_TO_START_BYTES >> 20));
@@ -206,12 +206,13 @@ public final class DataFolder implements AutoCloseable {
 
     /**
      * Moves the closed store out of the way, and returns its new path. Two damaged stores are kept: the first, which
-     * has the longest history, and the latest.
+     * has the longest history, and the latest. Both are deleted if the disk fills.
      */
     public Path setAside() {
         try {
             Path folder = pinned().path();
-            String aside = Files.exists(folder.resolve("damaged-first")) ? "damaged-latest" : "damaged-first";
+            String aside =
+                    Files.exists(folder.resolve(DamagedCopies.FIRST)) ? DamagedCopies.LATEST : DamagedCopies.FIRST;
             if (!isEmpty()) {
                 Folders.delete(folder.resolve(aside));
                 Files.move(folder.resolve(DATABASE), folder.resolve(aside), StandardCopyOption.ATOMIC_MOVE);

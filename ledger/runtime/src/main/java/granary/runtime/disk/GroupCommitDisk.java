@@ -74,6 +74,11 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void reclaim(byte[] from, byte[] until) {
+        store.reclaim(from, until);
+    }
+
+    @Override
     public ImmutableFiles files() {
         return files;
     }
@@ -115,6 +120,7 @@ public final class GroupCommitDisk implements Disk, AutoCloseable {
                 long dueInNanos = checkedNanos + CHECK_FILES_MILLIS * 1_000_000 - System.nanoTime();
                 if (dueInNanos <= 0) {
                     timer.time(store::checkFiles);
+                    files.makeRoomForDatabase();
                     checkedNanos = System.nanoTime();
                 }
                 List<Request> group = takeGroup();

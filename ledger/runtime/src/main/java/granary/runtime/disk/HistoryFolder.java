@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -145,9 +146,20 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
         });
     }
 
+    /** A database that was set aside as damaged is deleted if its room is needed. */
     @Override
     public boolean hasRoomFor(long bytes) {
-        return whileOpen(() -> pinned != null && pinned.path().toFile().getUsableSpace() - RESERVED_BYTES >= bytes);
+        return whileOpen(() -> pinned != null
+                && DamagedCopies.makeRoom(pinned.path(), RESERVED_BYTES + bytes) - RESERVED_BYTES >= bytes);
+    }
+
+    /** Deletes a database that was set aside, before the present one fails for want of its room. The folder must be open. */
+    void makeRoomForDatabase() {
+        try {
+            var _ = DamagedCopies.makeRoom(Objects.requireNonNull(pinned).path(), 2 * RESERVED_BYTES);
+        } catch (IOException e) {
+            throw new DiskFailedException(e.toString(), e);
+        }
     }
 
     /** Waits for the calls in progress, and deletes the drafts. Later calls fail. */

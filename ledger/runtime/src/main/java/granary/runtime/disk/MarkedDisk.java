@@ -26,6 +26,11 @@ record MarkedDisk(Disk data, VoteMark voteMark) implements Disk {
     }
 
     @Override
+    public void reclaim(byte[] from, byte[] until) {
+        data.reclaim(from, until);
+    }
+
+    @Override
     public ImmutableFiles files() {
         return data.files();
     }

@@ -48,6 +48,7 @@ final class RocksStore implements BlockingStore {
     private final @Nullable Writing writing;
 
     private final BlobGarbageCollector sweeper;
+    private final RangeReclaimer reclaimer;
     private final ListedFiles listedFiles;
     private final WriteOptions writeOptions = new WriteOptions();
     /** A task of an ended machine may still be reading, and RocksDB would crash the process if closed under it. */
@@ -77,6 +78,7 @@ final class RocksStore implements BlockingStore {
         this.writing = writing;
         this.tally = tally;
         sweeper = new BlobGarbageCollector(db);
+        reclaimer = new RangeReclaimer(db);
         listedFiles = new ListedFiles(db, folder);
     }
 
@@ -204,6 +206,11 @@ final class RocksStore implements BlockingStore {
     }
 
     @Override
+    public void reclaim(byte[] from, byte[] until) {
+        reclaimer.add(from, until);
+    }
+
+    @Override
     public void compact() {
         whileOpen(() -> {
             for (ColumnFamilyHandle family : families) {
@@ -221,6 +228,7 @@ final class RocksStore implements BlockingStore {
                 closed = true;
                 saveLostLog();
                 sweeper.close();
+                reclaimer.close();
                 db.close();
                 writeOptions.close();
                 settings.close();

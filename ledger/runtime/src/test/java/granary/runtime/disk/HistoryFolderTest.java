@@ -140,6 +140,17 @@ class HistoryFolderTest {
     }
 
     @Test
+    void aDamagedDatabaseIsKeptUntilItsRoomIsNeeded() {
+        folder.open().close();
+        Path aside = folder.setAside();
+
+        assertThat(files.hasRoomFor(1)).isTrue();
+        assertThat(aside).exists();
+        assertThat(files.hasRoomFor(1L << 60)).isFalse();
+        assertThat(aside).doesNotExist();
+    }
+
+    @Test
     void nothingIsConfirmedInAMovedFolderOrAfterClosing() throws IOException {
         ImmutableFiles.Draft draft = files.create(NAME);
         draft.append(random(10));
