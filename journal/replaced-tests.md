@@ -1306,3 +1306,12 @@ It was replaced by [a change of epoch](epoch-recovery.md). No second reader has 
 - The callers of `nemesis` now ask for `handovers=true`, so its check of receipts with genesis alone judges the same files as before.
 
 An orderer's closed volumes are now in files. `TruthfulReadiness` still demands every block of a ready orderer on its disk, and now also looks in the durable files that its database lists.
+## Holders sign before they are intact
+
+A holder that has lost pieces now [signs once it is at the tip](packs.md). Three tests asserted the old rule.
+
+| Test | What took its place |
+|---|---|
+| `RecoveryTest.aNodeWithAnOldOrEmptyDiskSignsNothingUntilItHasMadeGoodItsPromises` | The same faults and limits. It signs nothing before the tip, signs at the tip, and is not ready until it has the piece |
+| `RecoveryTest.aNodeThatMayNotSignYetFallsNoFurtherBehind` | The same assertions. The node is kept from signing by hearing no tip |
+| `RepairTest.aWipedNodeFollowsALongHistoryNoFasterThanItHeals` | The same history and limits. It must reach the tip and be `refilling`, and still repairs each piece exactly once |

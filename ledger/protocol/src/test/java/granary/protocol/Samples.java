@@ -171,6 +171,9 @@ public final class Samples {
                 new StorageMessage.Forwarded(
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),
+                new StorageMessage.StripeRequest(-7, List.of(new StorageMessage.PieceRequest(batch, 30_000))),
+                new StorageMessage.StripePieces(
+                        -7, new TreeMap<>(Map.of(255, BATCH.pieces().get(1))), 0),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
                 new StorageMessage.Sealed(SEAL),

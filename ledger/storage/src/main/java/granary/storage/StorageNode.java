@@ -15,6 +15,7 @@ import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Repairing;
@@ -26,9 +27,14 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.StorageReadiness;
+import granary.storage.pack.Packs;
+import granary.storage.pack.VolumeCatalogue;
+import granary.storage.pack.VolumePacker;
 import granary.storage.repair.PieceRepairer;
 import granary.storage.repair.PieceScrubber;
 import granary.storage.repair.RetentionTracker;
+import granary.storage.repair.SharedRepairRate;
+import granary.storage.repair.VolumeRepairer;
 import granary.storage.serve.PieceCache;
 import granary.storage.serve.PieceServer;
 import granary.storage.store.MissingPieces;
@@ -55,6 +61,9 @@ public final class StorageNode implements NodeMachine {
     private final PieceServer server;
     private final PieceRepairer repairer;
     private final PieceScrubber scrubber;
+    private final SharedRepairRate repairRate;
+    private final VolumeRepairer volumeRepairer;
+    private final VolumePacker packer;
     private final EvidenceStore evidenceStore;
     private final EvidenceServer evidence;
 
@@ -62,16 +71,20 @@ public final class StorageNode implements NodeMachine {
     private @Nullable EpochIntake intake;
 
     private boolean hasLeft;
+    private long openingHeight;
 
     public StorageNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
         upkeep = new HostScope(host);
+        openingHeight = identity.epoch().start().height();
         pieceStore = new PieceStore(identity.epoch(), disk);
         var missing = new MissingPieces(disk);
         evidenceStore = new EvidenceStore(disk);
         evidenceStore.enter(identity.verifier());
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
+        var packs = new Packs(identity, disk.files());
+        var catalogue = new VolumeCatalogue(identity.genesis().volumes(), host.monitor(), disk, packs);
         retention = new RetentionTracker(
                 identity,
                 upkeep.host(),
@@ -79,13 +92,32 @@ public final class StorageNode implements NodeMachine {
                 pieceStore,
                 missing,
                 readiness,
+                catalogue,
                 this::onMissing,
                 this::onFollowed,
                 this::abandonRepairs);
         absence = new AbsenceDetector(identity.epoch(), host.clock(), retention::onAbsence);
-        server = new PieceServer(identity.epoch(), host, disk, cache, pieceStore::areSyncsWaiting);
+        server = new PieceServer(identity.epoch(), host, disk, cache, packs, catalogue, pieceStore::areSyncsWaiting);
+        repairRate = new SharedRepairRate(identity, upkeep.host());
         repairer = new PieceRepairer(
-                identity, upkeep.host(), missing, pieceStore.index(), readiness, evidenceStore, retention::review);
+                identity,
+                upkeep.host(),
+                missing,
+                pieceStore.index(),
+                readiness,
+                evidenceStore,
+                repairRate,
+                retention::review);
+        volumeRepairer = new VolumeRepairer(identity, upkeep.host(), repairRate, evidenceStore);
+        packer = new VolumePacker(
+                identity,
+                upkeep.host(),
+                disk,
+                packs,
+                catalogue,
+                pieceStore.index(),
+                volumeRepairer,
+                retention::sealedBlock);
         scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);
         intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
         hasLeft = identity.role() == Role.LEAVER;
@@ -101,6 +133,7 @@ public final class StorageNode implements NodeMachine {
             retention.start();
             repairer.repairMore();
             scrubber.start();
+            packer.wake();
         });
     }
 
@@ -115,9 +148,13 @@ public final class StorageNode implements NodeMachine {
             return;
         }
         evidenceStore.enter(identity.verifier());
+        openingHeight = identity.epoch().start().height();
         readiness.enter(identity);
         absence.enter(identity.epoch());
+        repairRate.enter(identity);
         repairer.enter(identity);
+        volumeRepairer.enter(identity);
+        packer.enter(identity.epoch());
         if (identity.isSeated()) {
             var next = new EpochIntake(identity, host, pieceStore, cache, readiness);
             withIntake(next::keepSuspensionsOf);
@@ -133,9 +170,10 @@ public final class StorageNode implements NodeMachine {
         }
         switch (message) {
             case PieceRequest request -> server.onRequest(sender, request);
+            case StorageMessage.StripeRequest request -> server.onRequest(sender, request);
             case EvidenceRequest request when sender instanceof ClientId client -> evidence.onRequest(client, request);
-            case Repairing _ when sender instanceof Guest newcomer -> repairer.onRepairing(newcomer.seat());
-            case Pieces pieces when Guest.isLeaver(sender, Layer.STORAGE) -> repairer.onPieces(sender, pieces);
+            case Repairing _ when sender instanceof Guest newcomer -> repairRate.onRepairing(newcomer.seat());
+            case Pieces pieces when Guest.isLeaver(sender, Layer.STORAGE) -> onPieces(sender, pieces);
             default -> {
                 if (sender instanceof NodeId node && !hasLeft) {
                     receiveFromNode(node, message);
@@ -149,6 +187,8 @@ public final class StorageNode implements NodeMachine {
     @Override
     public void connected(Peer peer) {
         repairer.connected(peer);
+        volumeRepairer.connected(peer);
+        packer.connected(peer);
         if (peer instanceof NodeId node) {
             retention.connected(node);
             withIntake(current -> current.connected(node));
@@ -171,7 +211,7 @@ public final class StorageNode implements NodeMachine {
                         NodeStatus.State.CATCHING_UP,
                         pieceStore.followed().height(),
                         "it has left, and only serves its pieces")
-                : readiness.status();
+                : withVolumes(readiness.status());
     }
 
     /** It may lack the present epoch's pieces, since under load a newcomer might never catch up with those. */
@@ -185,14 +225,36 @@ public final class StorageNode implements NodeMachine {
 
     @Override
     public boolean isComplete() {
-        return retention.isComplete();
+        return retention.isComplete() && packer.isIntactThrough(openingHeight);
+    }
+
+    /** A node that lacks a closed volume counts as faulty, although it signs. */
+    private NodeStatus withVolumes(NodeStatus recent) {
+        boolean lacksVolumes = recent.state() == NodeStatus.State.READY && !packer.isIntactThrough(Long.MAX_VALUE);
+        String volumes = packer.detail();
+        String detail = volumes.isEmpty() || recent.detail().isEmpty()
+                ? volumes + recent.detail()
+                : volumes + "; " + recent.detail();
+        return new NodeStatus(lacksVolumes ? NodeStatus.State.REFILLING : recent.state(), recent.height(), detail);
+    }
+
+    private void onPieces(Peer sender, Pieces pieces) {
+        repairer.onPieces(sender, pieces);
+        volumeRepairer.onPieces(sender, pieces);
     }
 
     private void receiveFromNode(NodeId sender, Message message) {
         Layer layer = sender.layer();
         switch (message) {
-            case Pieces pieces when layer == Layer.STORAGE -> repairer.onPieces(sender, pieces);
-            case Repairing _ when layer == Layer.STORAGE -> repairer.onRepairing(sender);
+            case Pieces pieces when layer == Layer.STORAGE -> onPieces(sender, pieces);
+            case StorageMessage.StripePieces pieces
+            when layer == Layer.STORAGE -> volumeRepairer.onPieces(sender, pieces);
+            case ChainMessage.Ancestors blocks
+            when layer != Layer.STORAGE -> {
+                retention.onAncestors(sender, blocks);
+                packer.receive(sender, blocks);
+            }
+            case Repairing _ when layer == Layer.STORAGE -> repairRate.onRepairing(sender);
             case ChainMessage chain when layer == Layer.ORDERING -> retention.receive(sender, chain);
             case Sealed(var seal) when layer == Layer.EXECUTION -> retention.onSeal(sender, seal);
             default -> host.monitor().unexpected(sender);
@@ -209,6 +271,7 @@ public final class StorageNode implements NodeMachine {
 
     private void onFollowed(ChainSegment segment) {
         withIntake(current -> current.onFollowed(segment));
+        packer.wake();
         repairer.repairMore();
     }
 

@@ -17,6 +17,8 @@
  *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good. The
  *       {@code PieceDeleter} deletes any other once a sealed block has passed its expiry. The {@code PieceRepairer} rebuilds those that are {@code MissingPieces}, and the
  *       {@code PieceScrubber} reads them all again, and notices one that is absent, which is then rebuilt.
+ *   <li>Once a volume is sealed, the {@code VolumePacker} moves its pieces into a pack, and scrubs and repairs that by the file. A node
+ *       that is far behind has the {@code ChainJumper} skip sealed volumes, and the {@code VolumeRepairer} fetch their pieces in bulk.
  *   <li>{@code StorageReadiness} says whether the node may sign, and whether it is ready.
  * </ol>
  *
@@ -29,7 +31,7 @@
  * <h2>The packages</h2>
  *
  * <p>{@code accept} takes pieces and signs for them, {@code serve} hands them out, and {@code repair} follows the chain
- * and rebuilds what is missing. All three work on {@code store}, and {@code StorageNode} joins them. The parameters are
+ * and rebuilds what is missing. {@code pack} keeps the closed volumes. All work on {@code store}, and {@code StorageNode} joins them. The parameters are
  * in {@code docs/parameters.md}.
  *
  * <h2>Whom it distrusts</h2>
@@ -55,11 +57,11 @@
  * <ol>
  *   <li>A piece is durable before its signature leaves.
  *   <li>A piece is deleted only when the chain, followed without gaps up to a sealed block, has passed its expiry without
- *       naming it.
- *   <li>For each batch ordered up to the last block followed, the disk has either its piece, or the 20 pieces that
- *       prove it wrongly coded, or a note to repair it. Each write keeps this true, so any crash does.
- *   <li>A node signs nothing until it has reached the tip in this incarnation, nor while it owes a piece that it signed
- *       for.
+ *       naming it; or when every block that could name it is in a pack that has been synced and read back.
+ *   <li>For each batch ordered up to the last block followed, the database or a pack has either its piece, or the 20 pieces that
+ *       prove it wrongly coded, or a note to repair it or its volume. Each write keeps this true, so any crash does.
+ *   <li>A node signs nothing until it has reached the tip in this incarnation. It is not ready while it owes a
+ *       piece that it signed for, or lacks a closed volume.
  *   <li>After any start, a node is not ready until it has followed the chain past the expiry of anything that it can
  *       have signed before ({@code OldPromises}), and durably has every piece up to there. It may sign meanwhile.
  *   <li>Serving waits for nothing, and repair needs only serving, so no number of recovering nodes can deadlock.

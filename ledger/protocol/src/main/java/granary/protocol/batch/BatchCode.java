@@ -44,6 +44,11 @@ public class BatchCode {
         return commit(batch, code.encode(batch));
     }
 
+    /** Returns the data of one piece of any bytes, for a fortieth of the work of coding them all. */
+    public byte[] onePieceOf(byte[] bytes, int index) {
+        return code.piece(bytes, index);
+    }
+
     /**
      * Decodes the batch, encodes it again and compares the root, even if all the given pieces are data pieces. Any set
      * of pieces therefore gives the same answer: the batch, or nothing if the disperser coded or padded it wrongly.

@@ -37,14 +37,32 @@ public final class ReedSolomon {
 
     /** All the pieces in order, each of {@link #pieceLength} bytes. The data is padded with zeros. */
     public byte[][] encode(byte[] data) {
+        byte[][] plain = split(data);
+        byte[][] pieces = Arrays.copyOf(plain, totalPieces);
+        System.arraycopy(parity.times(plain), 0, pieces, dataPieces, totalPieces - dataPieces);
+        return pieces;
+    }
+
+    /** Returns only the piece with this index, of those that {@link #encode} gives. */
+    public byte[] piece(byte[] data, int index) {
+        byte[][] plain = split(data);
+        if (index < dataPieces) {
+            return plain[index];
+        }
+        int[] row = IntStream.range(0, dataPieces)
+                .map(column -> coefficient(index, column))
+                .toArray();
+        return new CodingMatrix(new int[][] {row}, dataPieces).times(plain)[0];
+    }
+
+    private byte[][] split(byte[] data) {
         int pieceLength = pieceLength(data.length);
-        byte[][] pieces = new byte[totalPieces][];
+        byte[][] pieces = new byte[dataPieces][];
         for (int index = 0; index < dataPieces; index++) {
             int start = Math.min(index * pieceLength, data.length);
             pieces[index] = Arrays.copyOfRange(data, start, start + pieceLength);
         }
-        byte[][] parityPieces = parity.times(Arrays.copyOf(pieces, dataPieces));
-        System.arraycopy(parityPieces, 0, pieces, dataPieces, parityPieces.length);
+
         return pieces;
     }
 

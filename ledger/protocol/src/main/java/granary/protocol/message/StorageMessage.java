@@ -9,7 +9,10 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Timing;
 import granary.protocol.state.Seal;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The messages that disperse a batch's pieces and retrieve them. */
 public sealed interface StorageMessage extends Message {
@@ -119,6 +122,30 @@ public sealed interface StorageMessage extends Message {
     record Pieces(Hash batch, List<Piece> pieces, int busyMillis) implements StorageMessage {
         public Pieces(Hash batch, List<Piece> pieces) {
             this(batch, pieces, 0);
+        }
+    }
+
+    /** A storage node that repairs a closed volume asks another for its own pieces of many of a stripe's batches. */
+    record StripeRequest(long request, List<PieceRequest> batches) implements StorageMessage {
+        public static final int MAX_BATCHES = 256;
+
+        public StripeRequest {
+            batches = List.copyOf(batches);
+            MalformedException.require(batches.size() <= MAX_BATCHES, "too many pieces are asked for");
+        }
+    }
+
+    /**
+     * Carries the pieces that the node has, by their batches' places in the request.
+     *
+     * @param busyMillis if above zero, the node has not looked for them, and may be asked again after so long
+     */
+    record StripePieces(long request, SortedMap<Integer, Piece> pieces, int busyMillis) implements StorageMessage {
+        public StripePieces {
+            pieces = Collections.unmodifiableSortedMap(new TreeMap<>(pieces));
+            MalformedException.require(
+                    pieces.isEmpty() || (pieces.firstKey() >= 0 && pieces.lastKey() < StripeRequest.MAX_BATCHES),
+                    "a piece has no place in a request");
         }
     }
 

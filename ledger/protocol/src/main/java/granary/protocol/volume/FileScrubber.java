@@ -9,7 +9,10 @@ import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -51,15 +54,43 @@ public final class FileScrubber {
         }
     }
 
-    private record Findings(Cursor next, List<Long> lost) {}
+    private record Findings(Cursor next, SortedMap<Long, FileFlaw> flaws) {}
+
+    /** The part of a node that keeps the files. */
+    public interface Owner {
+        /** The files from number 0 to below this must exist. */
+        long count();
+
+        /** Runs as a task, once a pass. Returns false only for contents that are wrong although their checksums hold. */
+        boolean isRight(long number, ImmutableFiles.Reader file);
+
+        /** Is told again and again, until the file has been replaced. */
+        void onFlaw(long number, FileFlaw flaw);
+    }
+
+    private record ChecksumsOnly(LongSupplier expected, LongConsumer lost) implements Owner {
+        @Override
+        public long count() {
+            return expected.getAsLong();
+        }
+
+        @Override
+        public boolean isRight(long number, ImmutableFiles.Reader file) {
+            return true;
+        }
+
+        @Override
+        public void onFlaw(long number, FileFlaw flaw) {
+            lost.accept(number);
+        }
+    }
 
     private final Host host;
     private final Disk disk;
     private final ImmutableFiles files;
     private final byte[] cursorKey;
     private final String kind;
-    private final LongSupplier count;
-    private final LongConsumer lost;
+    private final Owner owner;
     private final Set<Long> replacedDuringSlice = new TreeSet<>();
     private Cursor cursor = Cursor.START;
     private long nextToList;
@@ -74,12 +105,15 @@ public final class FileScrubber {
      * @param lost is told of each that is missing or damaged, again and again until it has been replaced
      */
     public FileScrubber(Host host, Disk disk, byte[] cursorKey, String kind, LongSupplier count, LongConsumer lost) {
+        this(host, disk, cursorKey, kind, new ChecksumsOnly(count, lost));
+    }
+
+    public FileScrubber(Host host, Disk disk, byte[] cursorKey, String kind, Owner owner) {
         this.host = host;
         this.disk = disk;
         this.cursorKey = cursorKey.clone();
         this.kind = kind;
-        this.count = count;
-        this.lost = lost;
+        this.owner = owner;
         files = disk.files();
     }
 
@@ -100,7 +134,7 @@ public final class FileScrubber {
     }
 
     private void scrubSlice() {
-        long expected = count.getAsLong();
+        long expected = owner.count();
         replacedDuringSlice.clear();
         if (expected == 0) {
             listedAll = true;
@@ -115,14 +149,14 @@ public final class FileScrubber {
         host.workers()
                 .runInBackground(
                         () -> {
-                            var found = new TreeSet<>(absent(listFrom, listUntil));
+                            var found = new TreeMap<Long, FileFlaw>();
+                            absent(listFrom, listUntil).forEach(number -> found.put(number, FileFlaw.MISSING));
                             Cursor next = reads ? readSlice(from, expected, found) : from;
-                            return new Findings(next, List.copyOf(found));
+                            return new Findings(next, found);
                         },
                         findings -> {
-                            findings.lost().stream()
-                                    .filter(number -> !replacedDuringSlice.contains(number))
-                                    .forEach(lost::accept);
+                            findings.flaws().keySet().removeAll(replacedDuringSlice);
+                            findings.flaws().forEach(owner::onFlaw);
                             nextToList = listFrom + PAGE;
                             listedAll |= listUntil == expected;
                             if (reads) {
@@ -152,7 +186,7 @@ public final class FileScrubber {
     }
 
     /** Runs as a task. A file gets at most its equal share of a pass, so a large one among many is read several times as fast. */
-    private Cursor readSlice(Cursor from, long expected, Set<Long> found) {
+    private Cursor readSlice(Cursor from, long expected, Map<Long, FileFlaw> found) {
         long number = from.number();
         long offset = from.offset();
         for (long spent = 0; spent < SLICE_BYTES && number < expected; ) {
@@ -164,8 +198,12 @@ public final class FileScrubber {
                 spent += Math.max(bytes, LEAST_FILE_BYTES)
                         / (1 + Math.max(length, LEAST_FILE_BYTES) * expected / PASS_SLICES / SLICE_BYTES);
                 offset = start + bytes;
-                if (!sound) {
-                    found.add(number);
+                if (file == null) {
+                    found.put(number, FileFlaw.MISSING);
+                } else if (!sound) {
+                    found.put(number, FileFlaw.DAMAGED);
+                } else if (start == 0 && !owner.isRight(number, file)) {
+                    found.put(number, FileFlaw.WRONG);
                 }
                 if (!sound || offset == length) {
                     number++;

@@ -125,6 +125,7 @@ public record LinkRule(Peer from, Peer to) {
                 || message instanceof OrderingMessage.StartRequest
                 || message instanceof OrderingMessage.CertificatesRequest
                 || message instanceof OrderingMessage.BlockRequest
+                || message instanceof StorageMessage.StripeRequest
                 || message instanceof StorageMessage.SealRequest
                 || message instanceof StorageMessage.Repairing;
     }

@@ -26,6 +26,8 @@ import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.state.Seal;
 import granary.protocol.wire.generated.StorageProto.Storage;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Converts a {@link StorageMessage} to and from Protobuf. */
 final class StorageWire {
@@ -47,9 +49,20 @@ final class StorageWire {
                 out.setForwarded(Storage.Forwarded.newBuilder()
                         .addAllPieces(
                                 pieces.stream().map(StorageWire::encodeStore).toList()));
-            case PieceRequest(var batch, var expiryMillis) ->
-                out.setPieceRequest(
-                        Storage.PieceRequest.newBuilder().setBatch(pack(batch)).setExpiryMillis(expiryMillis));
+            case PieceRequest request -> out.setPieceRequest(encodeRequest(request));
+            case StorageMessage.StripeRequest(var request, var batches) ->
+                out.setStripeRequest(Storage.StripeRequest.newBuilder()
+                        .setRequest(request)
+                        .addAllBatches(
+                                batches.stream().map(StorageWire::encodeRequest).toList()));
+            case StorageMessage.StripePieces(var request, var pieces, var busyMillis) ->
+                out.setStripePieces(Storage.StripePieces.newBuilder()
+                        .setRequest(request)
+                        .setBusyMillis(busyMillis)
+                        .addAllPieces(pieces.entrySet().stream()
+                                .map(placed -> pack(
+                                        layout -> layout.u8(placed.getKey()).put(placed.getValue())))
+                                .toList()));
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case LaneShared(var processes) ->
                 out.setLaneShared(Storage.LaneShared.newBuilder().setProcesses(processes));
@@ -78,10 +91,14 @@ final class StorageWire {
                 new Forwarded(in.getForwarded().getPiecesList().stream()
                         .map(StorageWire::decodeStore)
                         .toList());
-            case PIECE_REQUEST ->
-                new PieceRequest(
-                        unpack(in.getPieceRequest().getBatch(), Hash::read),
-                        in.getPieceRequest().getExpiryMillis());
+            case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
+            case STRIPE_REQUEST ->
+                new StorageMessage.StripeRequest(
+                        in.getStripeRequest().getRequest(),
+                        in.getStripeRequest().getBatchesList().stream()
+                                .map(StorageWire::decodeRequest)
+                                .toList());
+            case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
             case SEAL_REQUEST -> new SealRequest();
@@ -94,6 +111,24 @@ final class StorageWire {
                         in.getPieces().getBusyMillis());
             case KIND_NOT_SET -> throw ProtobufFields.unknownKind();
         };
+    }
+
+    private static Storage.PieceRequest encodeRequest(PieceRequest request) {
+        return Storage.PieceRequest.newBuilder()
+                .setBatch(pack(request.batch()))
+                .setExpiryMillis(request.expiryMillis())
+                .build();
+    }
+
+    private static PieceRequest decodeRequest(Storage.PieceRequest in) {
+        return new PieceRequest(unpack(in.getBatch(), Hash::read), in.getExpiryMillis());
+    }
+
+    private static StorageMessage.StripePieces decodeStripe(Storage.StripePieces in) {
+        var pieces = new TreeMap<Integer, Piece>();
+        unpackAll(in.getPiecesList(), layout -> Map.entry(layout.u8(), Piece.read(layout)))
+                .forEach(placed -> pieces.put(placed.getKey(), placed.getValue()));
+        return new StorageMessage.StripePieces(in.getRequest(), pieces, in.getBusyMillis());
     }
 
     private static Storage.Store encodeStore(Store store) {

@@ -23,7 +23,7 @@ final class OldPromises {
 
     void review(ChainFollower follower, PieceStore pieceStore) {
         if (follower.hasCoveredStart()) {
-            endMillis = Math.min(endMillis, pieceStore.horizonMillis() + lifetimeMillis);
+            endMillis = Math.min(endMillis, pieceStore.mostHorizonMillis() + lifetimeMillis);
         }
     }
 

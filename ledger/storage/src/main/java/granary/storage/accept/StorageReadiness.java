@@ -8,6 +8,7 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.TimeToFinish;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import granary.storage.store.StorageTable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Decides whether this storage node may sign and whether it is ready, and durably records a loss of data until it has
  * been repaired. It reports this as the node's status.
  *
- * <p>It signs once it has followed the chain to the tip and owes no piece. It is ready once nothing that it can
+ * <p>It signs once it has followed the chain to the tip, since a new promise needs no old piece. It is ready once nothing that it can
  * have signed before this start can still be ordered, and it has a piece of every batch up to then. Later gaps do not
  * count: no certificate relies on this node for them, and any disperser can cause them for as long as it likes.
  *
@@ -51,6 +52,7 @@ public final class StorageReadiness {
     private final MissingPieces missing;
     private final boolean diskWasEmpty;
     private final OldPromises oldPromises;
+    private final TimeToFinish repair;
     private NodeIdentity identity;
     private boolean lost;
     private boolean reachedTip;
@@ -71,6 +73,7 @@ public final class StorageReadiness {
         this.pieceStore = pieceStore;
         this.missing = missing;
         oldPromises = new OldPromises(identity);
+        repair = new TimeToFinish(host.clock());
         diskWasEmpty = !DiskHeader.isOn(disk, identity.epoch(), identity.self());
         lost = diskWasEmpty || disk.get(StorageTable.LOSS.first()) != null;
     }
@@ -104,7 +107,7 @@ public final class StorageReadiness {
     }
 
     public boolean maySign() {
-        return isAtTip() && missing.owed().size() == 0;
+        return isAtTip();
     }
 
     public void recordLoss(Writes writes) {
@@ -130,6 +133,7 @@ public final class StorageReadiness {
     public void review(ChainFollower follower) {
         reachedTip = follower.hasReachedTip() && isPastRewind(follower.head());
         oldPromises.review(follower, pieceStore);
+        repair.update(missing.size());
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() > pieceStore.horizonMillis();
         if (behind) {
@@ -141,6 +145,7 @@ public final class StorageReadiness {
         extendingHistory = !isAtTip() || mayOweMore() || !hasFollowedToItsSeat();
         if (completeness == Completeness.INCOMPLETE
                 && maySign()
+                && missing.owed().size() == 0
                 && !mayOweMore()
                 && hasFollowedToItsSeat()
                 && missing.gaps().isEmptyBefore(historyEnd)) {
@@ -160,8 +165,9 @@ public final class StorageReadiness {
             return new NodeStatus(NodeStatus.State.CATCHING_UP, height, detail);
         }
         if (missing.owed().size() > 0) {
-            String detail = "rebuilding " + missing.owed().size() + " pieces that it signed for and lost";
-            return new NodeStatus(NodeStatus.State.CATCHING_UP, height, detail);
+            String detail =
+                    "rebuilding " + missing.owed().size() + " pieces that it signed for and lost, " + repair.inWords();
+            return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
         }
         if (completeness == Completeness.COMPLETE) {
             return NodeStatus.ready(pieceStore.syncedHeight());
@@ -171,7 +177,7 @@ public final class StorageReadiness {
         }
         String detail = missing.size() == 0 && mayOweMore()
                 ? "following the chain until nothing that it may have signed before this start can be ordered"
-                : "rebuilding " + missing.size() + " pieces that it lacks";
+                : "rebuilding " + missing.size() + " pieces that it lacks, " + repair.inWords();
         return new NodeStatus(NodeStatus.State.REFILLING, height, detail);
     }
 

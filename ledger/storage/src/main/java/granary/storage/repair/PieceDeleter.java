@@ -21,10 +21,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies the only rule by which a piece is deleted: it is listed as expired, and a <em>sealed</em> block on the chain that
+ * Applies the rule by which an unordered piece is deleted: it is listed as expired, and a <em>sealed</em> block on the chain that
  * this node has followed has passed its expiry. Ordering may finalize two branches, but executors seal only one. So a node
  * that has followed the losing branch deletes nothing that the other names.
  */
@@ -38,6 +39,7 @@ final class PieceDeleter {
 
     private final Host host;
     private final Disk disk;
+    private final Consumer<Attestation> verified;
 
     /** The digests of the last blocks followed, by height. A block is here only once all that it changed is written. */
     private final NavigableMap<Long, Hash> followed = new TreeMap<>();
@@ -55,7 +57,8 @@ final class PieceDeleter {
     private long sealedHeight;
     private boolean deleting;
 
-    PieceDeleter(NodeIdentity identity, Host host, Disk disk) {
+    PieceDeleter(NodeIdentity identity, Host host, Disk disk, Consumer<Attestation> verified) {
+        this.verified = verified;
         this.host = host;
         this.disk = disk;
         verifier = identity.verifier();
@@ -99,7 +102,10 @@ final class PieceDeleter {
         ExecutionVerifier present = verifier.execution();
         host.workers().run(() -> present.agreed(seal.attestation(), seal.executors()), verdict -> {
             switch (verdict) {
-                case Verified<Attestation> sealed -> onSealed(sealed.value());
+                case Verified<Attestation> sealed -> {
+                    onSealed(sealed.value());
+                    verified.accept(sealed.value());
+                }
                 case Rejected<Attestation>(Fault fault) -> host.monitor().blame(executor, fault);
             }
         });

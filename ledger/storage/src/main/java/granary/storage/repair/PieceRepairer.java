@@ -1,37 +1,23 @@
 package granary.storage.repair;
 
-import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
-import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
-import granary.protocol.dispersal.Suspension;
-import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
-import granary.protocol.genesis.Layer;
-import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.Pieces;
-import granary.protocol.message.StorageMessage.Repairing;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
-import granary.protocol.verify.Fault;
-import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
-import granary.protocol.verify.Verifier;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceIndex;
 import granary.storage.store.RepairQueue;
-import granary.storage.store.StoredPiece;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the pieces that this node lacks from other nodes' pieces, starting with those that it signed for. A newcomer first tries to copy each. */
 public final class PieceRepairer {
@@ -42,9 +28,6 @@ public final class PieceRepairer {
     /** The total size of the batches that may be under repair at once. */
     private static final long MAX_BYTES = 16 << 20;
 
-    private record Rebuilt(StoredPiece holding, @Nullable Verified<Evidence> evidence) {}
-
-    private final NodeId self;
     private final Host host;
     private final MissingPieces missing;
     private final PieceIndex index;
@@ -53,6 +36,7 @@ public final class PieceRepairer {
     private final Runnable repaired;
     private final PieceFetcher fetcher;
     private final PieceCopier copier;
+    private final SharedRepairRate rate;
     private final RepairPacer pace;
     private final GapFillPacer gapPace;
     private final Map<Hash, Repair> repairs = new HashMap<>();
@@ -60,7 +44,6 @@ public final class PieceRepairer {
     private long bytesInRepair;
     private long gapsCounted;
     private boolean paused;
-    private long nextAnnouncementMillis = Long.MIN_VALUE;
 
     public PieceRepairer(
             NodeIdentity identity,
@@ -69,9 +52,11 @@ public final class PieceRepairer {
             PieceIndex index,
             StorageReadiness readiness,
             EvidenceStore evidenceStore,
+            SharedRepairRate rate,
             Runnable repaired) {
+        this.rate = rate;
         this.identity = identity;
-        self = identity.self();
+
         this.host = host;
         this.missing = missing;
         this.index = index;
@@ -81,7 +66,7 @@ public final class PieceRepairer {
         fetcher = PieceFetcher.forRepair(identity.verifier(), host);
         copier = new PieceCopier(identity, host);
         gapPace = new GapFillPacer(host.clock(), host.random());
-        pace = new RepairPacer(identity.epoch().storage(), host.clock());
+        pace = rate.pace();
     }
 
     public void enter(NodeIdentity next) {
@@ -99,10 +84,6 @@ public final class PieceRepairer {
         if (!copier.receive(sender, pieces)) {
             fetcher.receive(sender, pieces);
         }
-    }
-
-    public void onRepairing(NodeId other) {
-        pace.onRepairing(other);
     }
 
     /** The batch has just been queued. One that was ordered while this node followed the tip is repaired at the chain's pace. */
@@ -127,9 +108,9 @@ public final class PieceRepairer {
         if (repairs.size() > MAX_BATCHES / 2 || bytesInRepair > MAX_BYTES / 2) {
             return;
         }
-        pace.shareWithNewcomers(identity.isSeated() ? 0 : otherNewcomers());
+
         while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
-            long waitMillis = pace.waitMillis();
+            long waitMillis = rate.waitMillis();
             if (waitMillis > 0) {
                 pauseFor(waitMillis);
             } else if (!repairNextOf(missing.owed()) && !fillGap()) {
@@ -139,17 +120,6 @@ public final class PieceRepairer {
         if (missing.size() == 0) {
             gapPace.allFilled();
         }
-    }
-
-    private long otherNewcomers() {
-        return host.membership().pending().stream()
-                .flatMap(pending -> pending
-                        .charter()
-                        .terms()
-                        .newcomersSince(identity.epoch().terms())
-                        .stream())
-                .filter(seat -> seat.layer() == Layer.STORAGE && !seat.equals(self))
-                .count();
     }
 
     /** A node that has lost its disk counts as faulty until it is complete, so its gaps are not paced separately. */
@@ -184,32 +154,6 @@ public final class PieceRepairer {
         return item != null;
     }
 
-    private void announce() {
-        long nowMillis = host.clock().steadyMillis();
-        if (missing.size() > BULK_PIECES && nowMillis >= nextAnnouncementMillis) {
-            nextAnnouncementMillis = nowMillis + RepairPacer.ANNOUNCE_MILLIS;
-            host.network().sendToAll(identity.others(Layer.STORAGE), new Repairing());
-        }
-    }
-
-    /**
-     * Runs as a task. A wrongly coded batch has no piece to rebuild. The pieces that show this are kept in its place, so
-     * that every later reader can reach the same verdict.
-     */
-    private Rebuilt rebuild(Verifier verifier, SignedHeader signedHeader, List<Verified<Piece>> fetched) {
-        BatchHeader header = signedHeader.header();
-        BatchCode code = verifier.batches().code();
-        List<Piece> pieces = fetched.stream().map(Verified::value).toList();
-        Optional<BatchCode.Coded> coded = code.rebuild(header, pieces);
-        if (coded.isPresent()) {
-            Piece own = coded.get().pieces().get(code.pieceOf(self.index(), header.id()));
-            return new Rebuilt(new StoredPiece(header, List.of(own)), null);
-        }
-        Verdict<Evidence> evidence = verifier.evidence(new Evidence.VoidBatch(signedHeader, pieces));
-        return new Rebuilt(
-                new StoredPiece(header, pieces), evidence instanceof Verified<Evidence> proven ? proven : null);
-    }
-
     private final class Repair {
         private final RepairQueue backlog;
         private final RepairQueue.Item item;
@@ -238,29 +182,23 @@ public final class PieceRepairer {
         private void keepCopy(Piece own) {
             host.monitor().count("pieces_copied", 1);
             pace.onCopied(batch.header().length());
-            keep(new Rebuilt(new StoredPiece(batch.header(), List.of(own)), null));
+            keep(RebuiltPiece.own(batch.header(), own));
         }
 
         private void fetch() {
-            pace.charge(batch.header().length());
-            announce();
-            fetcher.fetch(batch, pieces -> {
-                Verifier verifier = identity.verifier();
-                host.workers().runInBackground(() -> rebuild(verifier, batch.signedHeader(), pieces), this::keep);
+            rate.charge(batch.header().length(), missing.size() > BULK_PIECES);
+            fetcher.fetch(batch, fetched -> {
+                NodeIdentity self = identity;
+                List<Piece> pieces = fetched.stream().map(Verified::value).toList();
+                host.workers().runInBackground(() -> RebuiltPiece.from(self, batch.signedHeader(), pieces), this::keep);
             });
         }
 
-        private void keep(Rebuilt rebuilt) {
+        private void keep(RebuiltPiece rebuilt) {
             if (!equals(repairs.get(batch.id()))) {
                 return;
             }
-            if (rebuilt.evidence() != null) {
-                if (Suspension.isOfPresentKey(batch.header(), identity.epoch())) {
-                    host.monitor().blame(batch.header().disperser().asPeer(), Fault.BAD_CODING);
-                }
-                evidenceStore.keep(rebuilt.evidence());
-            }
-            host.monitor().count("pieces_repaired", 1);
+            rebuilt.report(identity.epoch(), host.monitor(), evidenceStore);
             finish(index.add(rebuilt.holding().key(), rebuilt.holding().putIn(new Writes())));
         }
 

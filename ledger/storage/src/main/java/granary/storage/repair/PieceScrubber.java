@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Rereads every stored piece slowly and checks it against its batch's Merkle root, to find corruption while the other
+ * Rereads every piece in the database slowly and checks it against its batch's Merkle root, to find corruption while the other
  * pieces still exist. A pass reads the pieces that the chain has not yet passed, and then all that the {@link PieceIndex}
  * names, so it also finds one that is absent, which is then rebuilt. A piece that passes the store's own checks and fails here may show a bug
  * in this code, so the node stops and keeps its data.
@@ -99,7 +99,7 @@ public final class PieceScrubber {
             if (!(found instanceof PieceIndex.Listed listed)) {
                 return new EndOfPass(found != null);
             }
-            bytes += check(listed.batch(), listed.stored());
+            bytes += listed.stored() == null ? MIN_COST_BYTES : check(listed.batch(), listed.stored());
             next = listed.next().array();
         }
         return new GoOn(Bytes.wrap(next));

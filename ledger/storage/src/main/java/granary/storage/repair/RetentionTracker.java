@@ -1,6 +1,7 @@
 package granary.storage.repair;
 
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.follow.ChainFollower;
 import granary.protocol.genesis.NodeId;
@@ -13,6 +14,7 @@ import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import granary.storage.accept.StorageReadiness;
+import granary.storage.pack.VolumeCatalogue;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import granary.storage.store.ResumePoint;
@@ -20,8 +22,6 @@ import java.util.function.Consumer;
 
 /** Follows the finalized chain to decide which pieces are kept, which are deleted, and which need repair. */
 public final class RetentionTracker {
-    /** A node that owes this many pieces cannot sign anyway, so it repairs them before it follows the chain further. */
-    private static final int MAX_OWED = 4096;
 
     /** The followed segments that may wait for the disk. */
     private static final int MAX_UNWRITTEN_SEGMENTS = 4;
@@ -38,13 +38,12 @@ public final class RetentionTracker {
     private final ChainFollower follower;
     private final PieceDeleter deleter;
     private final SealedPoint sealed;
+    private final VolumeCatalogue catalogue;
+    private final ChainJumper jumper;
     private final Runnable abandonRepairs;
     private NodeIdentity identity;
     private EarlierPieces earlier;
     private int unwrittenSegments;
-
-    /** Until a segment has extended its last block, that may be one that was given up, and so may what it owes. */
-    private boolean hasFollowed;
 
     public RetentionTracker(
             NodeIdentity identity,
@@ -53,6 +52,7 @@ public final class RetentionTracker {
             PieceStore pieceStore,
             MissingPieces missing,
             StorageReadiness readiness,
+            VolumeCatalogue catalogue,
             Consumer<CertifiedBatch> queued,
             Consumer<ChainSegment> written,
             Runnable abandonRepairs) {
@@ -66,8 +66,10 @@ public final class RetentionTracker {
         this.written = written;
         this.abandonRepairs = abandonRepairs;
         earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
-        deleter = new PieceDeleter(identity, host, disk);
-        sealed = new SealedPoint(identity.epoch(), disk, missing);
+        this.catalogue = catalogue;
+        jumper = new ChainJumper(identity, host, pieceStore::followed, this::jump);
+        deleter = new PieceDeleter(identity, host, disk, jumper::onSealed);
+        sealed = new SealedPoint(identity.epoch(), disk, missing, catalogue, pieceStore.index());
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
     }
@@ -82,6 +84,7 @@ public final class RetentionTracker {
         identity = next;
         earlier = new EarlierPieces(disk, pieceStore, missing, next.epoch().number());
         deleter.enter(next.verifier());
+        jumper.enter(next.epoch());
         follower.enter(next.verifier());
         review();
     }
@@ -93,6 +96,16 @@ public final class RetentionTracker {
 
     public void connected(NodeId orderer) {
         follower.connected(orderer);
+        jumper.connected(orderer);
+    }
+
+    /** The highest block that this node knows to be sealed, and has followed or jumped to. */
+    public BlockHeader sealedBlock() {
+        return sealed.get().block();
+    }
+
+    public void onAncestors(NodeId sender, ChainMessage.Ancestors answer) {
+        jumper.receive(sender, answer);
     }
 
     public void receive(NodeId orderer, ChainMessage message) {
@@ -105,12 +118,15 @@ public final class RetentionTracker {
     }
 
     public void review() {
-        if ((hasFollowed && missing.owed().size() >= MAX_OWED) || unwrittenSegments >= MAX_UNWRITTEN_SEGMENTS) {
+        if (unwrittenSegments >= MAX_UNWRITTEN_SEGMENTS) {
             follower.hold();
-        } else if (missing.owed().size() < MAX_OWED / 2) {
+        } else {
             follower.resume();
         }
         readiness.review(follower);
+        if (jumper.wantsSeal(follower.tip())) {
+            deleter.askForSeal(true);
+        }
         if (!follower.isAstray()) {
             earlier.review();
         }
@@ -121,6 +137,7 @@ public final class RetentionTracker {
     public void findAbsentPieces() {
         var writes = new Writes();
         readiness.recordLoss(writes);
+        catalogue.distrustDatabase(writes);
         followAgain(ResumePoint.first(identity.epoch()), writes);
     }
 
@@ -141,16 +158,45 @@ public final class RetentionTracker {
             // Its wait may go by a date of the branch that it leaves.
             onAbsence();
         }
+        forgetRepairs(writes);
+        boolean hasEnded = sealedBlock().epoch() < identity.epoch().number();
+        // A handover rules a sealed block out only if retired keys have sealed it, and fooled a node that knew no later
+        // epoch.
+        boolean isForged =
+                hasEnded && sealedBlock().height() > 0 && pieceStore.followed().equals(sealedBlock());
+        if (isForged) {
+            catalogue.reopenAbove(
+                    identity.epoch().at(sealedBlock().epoch()).start().height(), writes);
+        }
+        followAgain(hasEnded && !isForged ? sealed.get() : ResumePoint.first(identity.epoch()), writes);
+        if (follower.isAstray()) {
+            leaveGivenUpChain();
+        }
+    }
+
+    /** The skipped volumes are repaired as files, so their pieces leave the queues. */
+    private void jump(ChainJumper.Jump jump) {
+        host.monitor().count("chain_jumps", 1);
+        var writes = new Writes();
+        forgetRepairs(writes);
+        catalogue.closeSkipped(jump.target().height(), writes);
+        pieceStore.jump(jump.target(), jump.nextMillis(), writes);
+        goOnFrom(pieceStore.resumePoint(), writes);
+    }
+
+    private void forgetRepairs(Writes writes) {
         missing.owed().clear(writes);
         missing.gaps().clear(writes);
         abandonRepairs.run();
-        boolean hasEnded = sealed.get().block().epoch() < identity.epoch().number();
-        followAgain(hasEnded ? sealed.get() : ResumePoint.first(identity.epoch()), writes);
     }
 
     private void followAgain(ResumePoint point, Writes writes) {
         readiness.onRewind();
         pieceStore.rewind(point, writes);
+        goOnFrom(point, writes);
+    }
+
+    private void goOnFrom(ResumePoint point, Writes writes) {
         sealed.goBackTo(point, writes);
         earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
         disk.write(writes, () -> {
@@ -177,11 +223,14 @@ public final class RetentionTracker {
 
     private void onSegment(Verified<ChainSegment> segment) {
         var writes = new Writes();
+        sealed.beforeFollowing(segment.value());
         for (PieceStore.Lacking lacking : pieceStore.follow(segment, writes)) {
-            noteMissing(lacking, writes);
+            if (!catalogue.isClosed(lacking.block().height())) {
+                noteMissing(lacking, writes);
+            }
         }
         sealed.onFollowed(pieceStore.resumePoint());
-        hasFollowed = true;
+
         unwrittenSegments++;
         disk.write(writes, () -> {
             unwrittenSegments--;
@@ -198,7 +247,7 @@ public final class RetentionTracker {
      * that nobody may have.
      */
     private void noteMissing(PieceStore.Lacking lacking, Writes writes) {
-        Verifier ofBlock = identity.verifier().at(lacking.epoch());
+        Verifier ofBlock = identity.verifier().at(lacking.block().epoch());
         if (!ofBlock.storage().certificate(lacking.certificate()).holds()) {
             host.monitor().count("false_certificates", 1);
             return;

@@ -6,6 +6,8 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.limit.PeerRate;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.StripePieces;
+import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.UnreadableDataException;
@@ -15,14 +17,21 @@ import granary.protocol.request.Responder.Asked;
 import granary.protocol.request.Responder.Reply;
 import granary.protocol.verify.Fault;
 import granary.protocol.wire.Direction;
+import granary.storage.pack.PackReader;
+import granary.storage.pack.Packs;
+import granary.storage.pack.VolumeCatalogue;
 import granary.storage.store.BatchKey;
 import granary.storage.store.StorageTable;
 import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Serves pieces to executors, repairing nodes and members, whatever state this node is in. A piece carries its own
@@ -37,15 +46,22 @@ public final class PieceServer {
     private static final int BYTES_PER_TASK = 2 << 20;
     /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
+    /** The requests for many pieces that one repairing node may have waiting for the disk. */
+    private static final int MAX_STRIPES_WAITING_EACH = 32;
+    /** Each piece in such a request costs this much beyond its bytes. */
+    private static final int STRIPE_PIECE_COST_BYTES = 512;
 
     private final Host host;
     private final Disk disk;
     private final PieceCache cache;
+    private final Packs packs;
+    private final VolumeCatalogue catalogue;
     private final Responder<BatchKey> executors;
     /** For executors that ask for expired batches, and so are replaying. */
     private final Responder<BatchKey> replayers;
 
     private final Responder<BatchKey> repairers;
+    private final Responder<StripeRequest> stripes;
     private final Responder<BatchKey> members;
 
     /**
@@ -54,7 +70,16 @@ public final class PieceServer {
      * repairing nodes lets twenty of them keep the chain's pace of 36 MB a second beside twenty greedy ones, with a
      * quarter to spare.
      */
-    public PieceServer(Epoch epoch, Host host, Disk disk, PieceCache cache, BooleanSupplier syncsAreWaiting) {
+    public PieceServer(
+            Epoch epoch,
+            Host host,
+            Disk disk,
+            PieceCache cache,
+            Packs packs,
+            VolumeCatalogue catalogue,
+            BooleanSupplier syncsAreWaiting) {
+        this.packs = packs;
+        this.catalogue = catalogue;
         this.host = host;
         this.disk = disk;
         this.cache = cache;
@@ -67,8 +92,13 @@ public final class PieceServer {
         var executorsRate = new PieceReadRates(host.clock(), scale * 16_000_000, scale * 64_000_000);
         executors = responder.apply(Priority.LIVE, executorsRate);
         replayers = responder.apply(Priority.CATCHING_UP, executorsRate);
-        repairers = responder.apply(
-                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000));
+        var repairersRate = new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000);
+        repairers = responder.apply(Priority.CATCHING_UP, repairersRate);
+        stripes = new Responder<>(
+                host,
+                new Responder.Limits(Priority.CATCHING_UP, repairersRate, MAX_STRIPES_WAITING_EACH, 1),
+                syncsAreWaiting,
+                new StripeReads());
         members = responder.apply(
                 Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000));
     }
@@ -84,6 +114,11 @@ public final class PieceServer {
         }
     }
 
+    /** Links carry such a request only between storage nodes. */
+    public void onRequest(Peer repairer, StripeRequest request) {
+        stripes.submit(repairer, request);
+    }
+
     private void serve(Responder<BatchKey> responder, Peer reader, BatchKey key) {
         StoredPiece cached = cache.get(key);
         if (cached == null) {
@@ -94,21 +129,55 @@ public final class PieceServer {
     }
 
     /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
-    private List<Reply> readSome(List<Asked<BatchKey>> requests) {
+    private List<Reply> readSome(List<Asked<BatchKey>> requests, PackReader packed) {
         var replies = new ArrayList<Reply>();
         for (long bytes = 0;
                 replies.size() < requests.size() && bytes < BYTES_PER_TASK;
                 bytes += replies.getLast().costBytes()) {
             BatchKey key = requests.get(replies.size()).request();
-            replies.add(reply(key, read(key)));
+            long costBefore = packed.costBytes();
+            Reply reply = reply(key, read(key, packed));
+            replies.add(new Reply(reply.parts(), reply.costBytes() + packed.costBytes() - costBefore));
         }
         return replies;
     }
 
-    private List<Piece> read(BatchKey key) {
+    /** Runs as a task. It leaves out the pieces that lie beyond what one task may read. */
+    private Reply readStripe(StripeRequest request, PackReader packed) {
+        var own = new TreeMap<Integer, Piece>();
+        long bytes = REQUEST_COST_BYTES;
+        for (int place = 0; place < request.batches().size() && bytes + packed.costBytes() < BYTES_PER_TASK; place++) {
+            PieceRequest wanted = request.batches().get(place);
+            bytes += STRIPE_PIECE_COST_BYTES;
+            for (Piece piece : read(new BatchKey(wanted.expiryMillis(), wanted.batch()), packed)) {
+                bytes += piece.data().length();
+                if (packs.isOwn(piece, wanted.batch())) {
+                    own.put(place, piece);
+                }
+            }
+        }
+        return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes + packed.costBytes());
+    }
+
+    private void inBackground(Function<PackReader, List<Reply>> task, Consumer<List<Reply>> done) {
+        host.workers()
+                .runInBackground(
+                        () -> {
+                            try (PackReader packed = packs.reader()) {
+                                return Map.entry(task.apply(packed), packed.findings());
+                            }
+                        },
+                        result -> {
+                            catalogue.report(result.getValue());
+                            done.accept(result.getKey());
+                        });
+    }
+
+    /** The database comes first, since a piece leaves it only once it is in a pack. */
+    private List<Piece> read(BatchKey key, PackReader packed) {
         byte[] stored = disk.get(StorageTable.PIECES.key(key));
         return stored == null
-                ? List.of()
+                ? packed.find(key)
                 : UnreadableDataException.decodeStored(stored, StoredPiece::read)
                         .pieces();
     }
@@ -122,10 +191,23 @@ public final class PieceServer {
                                 .sum());
     }
 
+    private final class StripeReads implements Responder.Source<StripeRequest> {
+        @Override
+        public void answer(List<Asked<StripeRequest>> requests, Consumer<List<Reply>> done) {
+            inBackground(packed -> List.of(readStripe(requests.getFirst().request(), packed)), done);
+        }
+
+        @Override
+        public StripePieces busy(StripeRequest request, int waitMillis) {
+            host.monitor().count("reads_refused", 1);
+            return new StripePieces(request.request(), Collections.emptySortedMap(), waitMillis);
+        }
+    }
+
     private final class Reads implements Responder.Source<BatchKey> {
         @Override
         public void answer(List<Asked<BatchKey>> requests, Consumer<List<Reply>> done) {
-            host.workers().runInBackground(() -> readSome(requests), done);
+            inBackground(packed -> readSome(requests, packed), done);
         }
 
         @Override

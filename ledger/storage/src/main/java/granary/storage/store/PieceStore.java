@@ -56,7 +56,7 @@ public final class PieceStore {
     }
 
     /** The batches of one block whose pieces this node lacks. The block's certificate has not been verified yet. */
-    public record Lacking(long epoch, AvailabilityCertificate certificate, List<CertifiedBatch> batches) {}
+    public record Lacking(BlockHeader block, AvailabilityCertificate certificate, List<CertifiedBatch> batches) {}
 
     private record Current(SignedHeader signed, State state) implements Encodable {
         static Current read(LayoutReader in) {
@@ -88,6 +88,9 @@ public final class PieceStore {
     private final PieceIndex index;
     private BlockHeader followed;
     private CutHorizon horizon;
+    /** The node may not have followed every block up to this time. */
+    private long jumpedMillis;
+
     private Consumer<ChainSegment> beforeFollowing = _ -> {};
     private int syncsUnderWay;
 
@@ -99,6 +102,8 @@ public final class PieceStore {
         followed = stored == null
                 ? BlockHeader.first(epoch)
                 : UnreadableDataException.decodeStored(stored, BlockHeader::read);
+        byte[] jumped = disk.get(StorageTable.JUMPED.first());
+        jumpedMillis = jumped == null ? -1 : UnreadableDataException.decodeStored(jumped, LayoutReader::i64);
         byte[] storedHorizon = disk.get(StorageTable.HORIZON.first());
         horizon = storedHorizon == null
                 ? CutHorizon.FIRST
@@ -122,6 +127,11 @@ public final class PieceStore {
     /** The latest cut time that this node accepts. See {@link CutHorizon}. */
     public long horizonMillis() {
         return horizon.millisAt(followed);
+    }
+
+    /** The horizon of a node that has followed every block is at most this. Slow blocks that this one has skipped could raise it. */
+    public long mostHorizonMillis() {
+        return Math.max(horizonMillis(), jumpedMillis + epoch.timing().batchLifetimeMillis());
     }
 
     /** Tells the one who has accepted pieces of each segment, while it can still {@link #put} those that the segment names. */
@@ -211,7 +221,7 @@ public final class PieceStore {
             if (!unknown.isEmpty()) {
                 List<CertifiedBatch> all = block.certificate().certified();
                 lacking.add(new Lacking(
-                        block.header().epoch(),
+                        block.header(),
                         block.certificate(),
                         unknown.stream().mapToObj(all::get).toList()));
             }
@@ -250,6 +260,18 @@ public final class PieceStore {
         }
     }
 
+    /**
+     * Goes forward to a sealed block, given the time of the one after it. The skipped blocks may have ordered any batch that was cut
+     * by then, so no such batch is ever listed as expired. Its piece stays until those blocks are packed.
+     */
+    public void jump(BlockHeader target, long nextMillis, Writes writes) {
+        rewind(new ResumePoint(target, CutHorizon.FIRST), writes);
+        jumpedMillis = Math.max(jumpedMillis, nextMillis);
+        writes.put(
+                StorageTable.JUMPED.first(),
+                new LayoutWriter().i64(jumpedMillis).toArray());
+    }
+
     private void advanceThrough(ChainSegment segment, Writes writes) {
         CutHorizon before = horizon;
         for (Block block : segment.blocks()) {
@@ -284,7 +306,8 @@ public final class PieceStore {
         while (!current.isEmpty() && current.firstKey().expiryMillis() < followed.timeMillis()) {
             Map.Entry<BatchKey, Current> passed = current.pollFirstEntry();
             writes.delete(StorageTable.CURRENT.key(passed.getKey()));
-            if (passed.getValue().state() != State.ORDERED) {
+            if (passed.getValue().state() != State.ORDERED
+                    && passed.getValue().signed().header().cutMillis() > jumpedMillis) {
                 writes.put(StorageTable.EXPIRED.key(passed.getKey()), new byte[0]);
             }
         }

@@ -27,7 +27,7 @@ public enum StorageTable {
     FOLLOWED(5),
     /** One record, which exists from when a loss is noticed until it is repaired. */
     LOSS(6),
-    /** One record: where the {@link granary.storage.repair.PieceScrubber} resumes. */
+    /** Where the {@link granary.storage.repair.PieceScrubber} resumes, and the scrubber of each kind of file. */
     SCRUBBED(7),
     /** The {@link PieceIndex}: a running number to the {@link BatchKey} of a piece that is kept for good. */
     INDEX(8),
@@ -35,6 +35,12 @@ public enum StorageTable {
     HORIZON(9),
     /** The {@link BatchKey} of each piece whose expiry the chain has passed without naming it, until it is deleted. */
     EXPIRED(10),
+    /** One record: the closed volumes, and those of them that are not in sound files. */
+    VOLUMES(11),
+    /** One record: where the {@link PieceIndex} begins, and the expiry below which its pieces may have moved into packs. */
+    PACKED(12),
+    /** One record: the time of the block after the last one that this node has jumped to. */
+    JUMPED(13),
     /** One record: the {@link ResumePoint} of a sealed block, through which no piece is lacking. */
     SEALED(20);
 

@@ -7,6 +7,7 @@ import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Layer;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.StorageMessage.Pieces;
@@ -106,17 +107,27 @@ class RecoveryTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNodeWithAnOldOrEmptyDiskSignsNothingUntilItHasMadeGoodItsPromises(boolean empty) {
+    void aNodeWithAnOldOrEmptyDiskSignsOnlyAtTheTipAndIsReadyOnlyOnceItHasMadeGoodItsPromises(boolean empty) {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         SimNode node = layer.node(1);
         SimDisk.Copy older = empty ? SimDisk.Copy.EMPTY : node.disk().copy();
         Certified promised = HandCut.of(layer, 0).order(layer.honest());
         SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noBlocks = layer.world
+                .links()
+                .drop(envelope -> envelope.to().equals(node) && envelope.carries(ChainMessage.Blocks.class));
         node.rollBack(older);
         layer.world.runFor(15_000);
 
         assertThat(HandCut.of(layer, 0).isSignedBy(node)).isFalse();
         assertThat(node.status().state()).isEqualTo(NodeStatus.State.CATCHING_UP);
+
+        noBlocks.lift();
+        layer.world.runFor(15_000);
+
+        assertThat(HandCut.of(layer, 0).isSignedBy(node)).isTrue();
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
+        assertThat(node.status().detail()).startsWith("rebuilding 1 pieces that it signed for and lost");
 
         noPieces.lift();
         layer.world.allowWaitsOf(5000);
@@ -157,6 +168,7 @@ class RecoveryTest {
         SimNode node = layer.node(1);
         HandCut.of(layer, 0).order(layer.honest());
         layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        layer.world.links().drop(envelope -> envelope.to().equals(node) && envelope.carries(ChainMessage.Tip.class));
         node.wipe();
         layer.world.runFor(1000);
 

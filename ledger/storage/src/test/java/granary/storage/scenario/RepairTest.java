@@ -6,6 +6,7 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
@@ -147,7 +148,7 @@ class RepairTest {
 
     @Test
     @Slow
-    void aWipedNodeFollowsALongHistoryNoFasterThanItHeals() {
+    void aWipedNodeReachesTheTipOfALongHistoryBeforeItHealsAndRepairsEachPieceOnce() {
         var layer = new StorageLayer(StorageLayer.SMALL);
         while (layer.node(0).monitor().metric("pieces_kept") < 6000) {
             IntStream.range(0, 3).forEach(layer::submitTransfer);
@@ -158,7 +159,8 @@ class RepairTest {
         SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
         node.wipe();
         layer.world.runFor(3000);
-        assertThat(node.height()).isLessThan(layer.chain.tip().height() - 50);
+        assertThat(node.height()).isGreaterThan(layer.chain.tip().height() - 5);
+        assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
 
         noPieces.lift();
         layer.world.allowWaitsOf(20_000);

@@ -41,6 +41,7 @@ final class DatabaseInspection {
     private final Map<String, Size> tables = new LinkedHashMap<>();
     private final List<String> evidence = new ArrayList<>();
     private final List<String> damage = new ArrayList<>();
+    private final List<String> damagedFiles = new ArrayList<>();
     private final List<String> unreadable = new ArrayList<>();
     private final Path database;
 
@@ -82,6 +83,11 @@ final class DatabaseInspection {
 
     List<String> damage() {
         return damage;
+    }
+
+    /** Describes the files of closed history that are missing or damaged. The node repairs each of them alone. */
+    List<String> damagedFiles() {
+        return damagedFiles;
     }
 
     /** Returns the errors for data that failed no checksum, but that this release cannot decode. */
@@ -151,7 +157,10 @@ final class DatabaseInspection {
     private void lookForAbsent(Disk disk, Layer layer) {
         switch (layer) {
             case ORDERING -> OrderingInventory.absentFrom(disk).ifPresent(damage::add);
-            case STORAGE -> StorageInventory.requireComplete(disk);
+            case STORAGE -> {
+                damagedFiles.addAll(StorageInventory.flawedFiles(disk));
+                StorageInventory.requireComplete(disk);
+            }
             case EXECUTION -> {}
         }
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +54,11 @@ public final class InspectCommand implements Callable<Integer> {
         try {
             var found = new DatabaseInspection(database, !quick);
             common.print(asJson(found), forPeople(found));
-            return found.damage().isEmpty() && found.unreadable().isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
+            return found.damage().isEmpty()
+                            && found.damagedFiles().isEmpty()
+                            && found.unreadable().isEmpty()
+                    ? ExitCode.DONE
+                    : ExitCode.REFUSED;
         } catch (DiskFailedException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }
@@ -75,7 +80,10 @@ public final class InspectCommand implements Callable<Integer> {
         json.put("tables", found.tables());
         json.put("evidence", found.evidence());
         json.put("set_aside", found.setAside());
-        json.put("damage", found.damage());
+        json.put(
+                "damage",
+                Stream.concat(found.damage().stream(), found.damagedFiles().stream())
+                        .toList());
         json.put("unreadable", found.unreadable());
         return json;
     }
@@ -95,11 +103,15 @@ public final class InspectCommand implements Callable<Integer> {
         found.setAside()
                 .forEach((path, bytes) -> lines.add("Set aside as damaged: %s, %,d bytes".formatted(path, bytes)));
         found.damage().forEach(problem -> lines.add("DAMAGED: " + problem));
+        found.damagedFiles().forEach(problem -> lines.add("DAMAGED: " + problem));
         found.unreadable().forEach(problem -> lines.add("UNREADABLE by this release: " + problem));
         if (!found.damage().isEmpty()) {
-            lines.add("Check the disk, empty the data folder, and start the node. It will recover from its peers.");
+            lines.add(
+                    "Check the disk, delete 'db' from the data folder, and start the node. It will recover from its peers.");
         } else if (!found.unreadable().isEmpty()) {
             lines.add("No checksum has failed, so keep this data. See 'Unreadable data' in docs/operations.md.");
+        } else if (!found.damagedFiles().isEmpty()) {
+            lines.add("Check the disk, and start the node. It will repair these files from its peers.");
         } else {
             lines.add(quick ? "No damage was met, but few records were read." : "No damage was found.");
         }

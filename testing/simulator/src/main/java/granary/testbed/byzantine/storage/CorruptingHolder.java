@@ -8,6 +8,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
@@ -20,6 +21,7 @@ import granary.testbed.byzantine.support.ByzantineBehaviour;
 import granary.testbed.byzantine.support.Forgery;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,17 @@ public final class CorruptingHolder extends ByzantineBehaviour {
                 context.told();
                 context.send(to, new Pieces(batch, insteadOf(batch, pieces.getFirst())));
                 previous = pieces.getFirst();
+            }
+            case StorageMessage.StripePieces(long request, var pieces, int _)
+            when !pieces.isEmpty() && spoilsPieces() -> {
+                context.told();
+                // Spoiling only the last piece makes the reader do the most work before it notices.
+                var spoilt = new TreeMap<>(pieces);
+                Piece last = spoilt.lastEntry().getValue();
+                spoilt.put(
+                        spoilt.lastKey(),
+                        new Piece(last.index(), Forgery.altered(last.data(), context.random()), last.path()));
+                context.send(to, new StorageMessage.StripePieces(request, spoilt, 0));
             }
             case Forwarded(List<Store> stores)
             when spoilsPieces() -> {

@@ -4,6 +4,7 @@ import granary.protocol.certificate.Acknowledgement;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
@@ -42,7 +43,7 @@ public final class EmptyHolder extends ByzantineBehaviour {
 
     @Override
     public void onOutgoing(List<Peer> to, Message message) {
-        if (!(message instanceof PieceRequest)) {
+        if (!(message instanceof PieceRequest || message instanceof StorageMessage.StripeRequest)) {
             context.send(to, message);
         }
     }

@@ -3,6 +3,7 @@ package granary.testbed.byzantine.storage;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
@@ -56,7 +57,7 @@ public final class WithholdingHolder extends ByzantineBehaviour {
     @Override
     public void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
-            case Pieces _
+            case Pieces _, StorageMessage.StripePieces _
             when servesLate() -> {
                 context.told();
                 long nowMillis = context.host().clock().steadyMillis();
@@ -64,7 +65,7 @@ public final class WithholdingHolder extends ByzantineBehaviour {
                 context.sendAfter(
                         Math.min((nowMillis - sinceMillis) / RAMP, context.share(MAX_LATE_MILLIS)), to, message);
             }
-            case Pieces _, Forwarded _ -> context.told();
+            case Pieces _, StorageMessage.StripePieces _, Forwarded _ -> context.told();
             case Acknowledged _
             when context.variant(context.wallMillis() / TURN_MILLIS, AUDIENCES) == LieVariant.SOME_ORDERERS -> {
                 context.told();

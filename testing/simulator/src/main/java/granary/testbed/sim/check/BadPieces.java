@@ -7,6 +7,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
@@ -34,6 +35,7 @@ final class BadPieces {
     private final Supplier<Verifier> verifier;
     private final long checkMillis;
     private final Map<Hash, BatchHeader> headers = new HashMap<>();
+    private final Map<Long, List<StorageMessage.PieceRequest>> stripeRequests = new HashMap<>();
 
     /** A deadline, by the accuser's unpaused time, for each blame that is justified and has not been made. */
     private final Map<Charge, Queue<Long>> deadlinesMillis = new HashMap<>();
@@ -46,6 +48,11 @@ final class BadPieces {
     /** An answer names its batch by the id alone. */
     void learn(BatchHeader header) {
         headers.put(header.id(), header);
+    }
+
+    /** An answer with many pieces names only its request. */
+    void learn(StorageMessage.StripeRequest request) {
+        stripeRequests.putIfAbsent(request.request(), request.batches());
     }
 
     void received(SimProcess receiver, NodeId liar, Message message) {
@@ -90,6 +97,15 @@ final class BadPieces {
             case Pieces(Hash batch, List<Piece> pieces, int _) -> {
                 BatchHeader header = headers.get(batch);
                 yield header != null && pieces.stream().anyMatch(piece -> isBad(header, piece));
+            }
+            case StorageMessage.StripePieces(long request, var pieces, int _) -> {
+                List<StorageMessage.PieceRequest> asked = stripeRequests.getOrDefault(request, List.of());
+                yield pieces.entrySet().stream().anyMatch(sent -> {
+                    BatchHeader header = sent.getKey() < asked.size()
+                            ? headers.get(asked.get(sent.getKey()).batch())
+                            : null;
+                    return header == null || isBad(header, sent.getValue());
+                });
             }
             default -> false;
         };

@@ -23,6 +23,7 @@ public final class Checkers {
     private final DispersedBatches batches;
     private final ReferenceExecution model;
     private final OrderedCertificates ordered;
+    private final PackedHistory packs;
     private final KeptPieces pieces;
     private final HonestRoots roots;
     private final RightAnswers answers;
@@ -37,7 +38,8 @@ public final class Checkers {
         chain = ordering.chain;
         ordered = ordering.ordered;
         model = new ReferenceExecution(world.genesis(), world.keys().accounts());
-        pieces = new KeptPieces(world, ordering.disks, batches, ordered, chain);
+        packs = new PackedHistory(world, chain);
+        pieces = new KeptPieces(world, ordering.disks, batches, ordered, chain, packs);
         roots = new HonestRoots(chain, model);
         answers = new RightAnswers(world::verifier, chain, model, roots);
         reads = new RightReads(world::verifier, model, roots);
@@ -52,6 +54,7 @@ public final class Checkers {
                         .flatMap(batch -> batches.transactionsOf(batch.id()).stream())
                         .toList()));
         List.of(
+                        packs,
                         pieces,
                         forks,
                         new HonestWords(),
@@ -63,6 +66,10 @@ public final class Checkers {
 
     public OneChain chain() {
         return chain;
+    }
+
+    public PackedHistory packs() {
+        return packs;
     }
 
     public NoticedForks forks() {

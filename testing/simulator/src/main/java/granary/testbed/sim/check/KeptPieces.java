@@ -37,13 +37,20 @@ final class KeptPieces implements Observer {
     private final DispersedBatches batches;
     private final OrderedCertificates ordered;
     private final OneChain chain;
+    private final PackedHistory packs;
     private final Map<SimNode, HeldPieces> shelves = new HashMap<>();
 
     /** The batches that a node ever signed for, and the keys under which its present disk was seen to hold pieces. */
     private record HeldPieces(Set<Hash> promised, Map<Hash, byte[]> keys) {}
 
     KeptPieces(
-            SimWorld world, DiskSearch disks, DispersedBatches batches, OrderedCertificates ordered, OneChain chain) {
+            SimWorld world,
+            DiskSearch disks,
+            DispersedBatches batches,
+            OrderedCertificates ordered,
+            OneChain chain,
+            PackedHistory packs) {
+        this.packs = packs;
         this.world = world;
         this.disks = disks;
         this.batches = batches;
@@ -72,7 +79,7 @@ final class KeptPieces implements Observer {
             for (Hash batch : deleted) {
                 keys.remove(batch);
                 Violation.unless(
-                        !matters(batch) || holds(node, batch),
+                        !matters(batch) || holds(node, batch) || hasPacked(node, batch),
                         () -> node + " deleted its piece of " + batches.header(batch));
             }
         }
@@ -103,6 +110,16 @@ final class KeptPieces implements Observer {
 
     /** Whether the node has synced its piece or, for a wrongly coded batch, any pieces that stand in for it. */
     boolean holds(SimNode node, Hash batch) {
+        return (hasPacked(node, batch) && packs.isSound(node, ordered.heightOf(batch))) || isInDatabase(node, batch);
+    }
+
+    private boolean hasPacked(SimNode node, Hash batch) {
+        return !node.disk().files().durable().isEmpty()
+                && ordered.has(batch)
+                && packs.holds(node, batches.header(batch), ordered.heightOf(batch), !batches.isWronglyCoded(batch));
+    }
+
+    private boolean isInDatabase(SimNode node, Hash batch) {
         Map<Hash, byte[]> keys = heldPiecesOf(node).keys();
         byte[] known = keys.get(batch);
         if (known != null) {

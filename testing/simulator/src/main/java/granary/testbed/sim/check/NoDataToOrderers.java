@@ -31,6 +31,7 @@ final class NoDataToOrderers implements Observer {
                 || message instanceof StorageMessage.Store
                 || message instanceof StorageMessage.Forwarded
                 || message instanceof StorageMessage.Pieces
+                || message instanceof StorageMessage.StripePieces
                 || message instanceof OperatorMessage.EvidenceItem(long _, Evidence.VoidBatch _);
     }
 }

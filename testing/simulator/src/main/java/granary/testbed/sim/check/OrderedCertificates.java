@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** A final block has a valid availability certificate, and names each batch within its epoch and lifetime, and none for a second time. */
@@ -28,6 +29,10 @@ final class OrderedCertificates {
 
     boolean has(Hash batch) {
         return orderedAtHeight.containsKey(batch);
+    }
+
+    long heightOf(Hash batch) {
+        return Objects.requireNonNull(orderedAtHeight.get(batch));
     }
 
     /** The batches in the blocks up to this height, in their order. */

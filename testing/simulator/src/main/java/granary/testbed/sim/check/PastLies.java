@@ -56,6 +56,8 @@ final class PastLies implements Observer {
     public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
         if (message instanceof StorageMessage.Store store) {
             badPieces.learn(store.signedHeader().header());
+        } else if (message instanceof StorageMessage.StripeRequest request) {
+            badPieces.learn(request);
         }
         if (from.isHonest() && from.wasEverFaulty()) {
             sentAfterReclaim.add(message);

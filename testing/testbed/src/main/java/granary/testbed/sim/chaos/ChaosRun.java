@@ -7,6 +7,7 @@ import granary.execution.catchup.StateSyncClient;
 import granary.execution.index.IndexMode;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.genesis.Volumes;
 import granary.protocol.register.LeafRange;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.sim.NetworkSize;
@@ -49,6 +50,9 @@ public final class ChaosRun {
 
     /** Above the seeds that tests fix for changes of nodes, amendments change members and observers too. */
     static final long FIRST_SEED_WITH_NEW_MEMBERS = 1001;
+
+    /** Apart from the seeds that tests fix for other faults, three in five have short volumes, and faults in their files. */
+    static final long FIRST_SEED_WITH_SHORT_VOLUMES = 301;
 
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
@@ -102,7 +106,10 @@ public final class ChaosRun {
         var random = new SplittableRandom(seed);
         long worldSeed = random.nextLong();
         size = sizes.draw(random);
-        ledger = new Simulation(worldSeed, genesis(size, seed), TUNINGS.get(random.nextInt(TUNINGS.size())));
+        ledger = new Simulation(
+                worldSeed,
+                withVolumes(genesis(size, seed), seed, business),
+                TUNINGS.get(random.nextInt(TUNINGS.size())));
         world = ledger.world();
         world.allowWaitsOf(RECOVERY_MILLIS);
         workload = new Workload(ledger);
@@ -190,6 +197,9 @@ public final class ChaosRun {
             }
         }
         amending.ifPresent(members -> members.planWithin(chaosMillis));
+        if (!world.genesis().volumes().equals(Volumes.STANDARD)) {
+            FileFaults.planWithin(chaos, chaosMillis);
+        }
         world.runFor(chaosMillis);
     }
 
@@ -257,6 +267,7 @@ public final class ChaosRun {
                                 .filter(node -> !holdsAll(node, last.height()))
                                 .toList() + " to hold all of height " + last.height(),
                 () -> sound.stream().allMatch(node -> holdsAll(node, last.height())));
+        FileFaults.demandPackedHistory(ledger, sound, last.height());
         workload.retryExpired();
         workload.finish();
         amending.ifPresent(ChaosAmendments::awaitRetirements);
@@ -296,6 +307,14 @@ public final class ChaosRun {
         var balances = new ArrayList<>(Collections.nCopies(TestGenesis.ACCOUNTS - 1, TestGenesis.OPENING_BALANCE));
         balances.add(Long.MAX_VALUE - TestGenesis.OPENING_BALANCE / 8);
         return balances;
+    }
+
+    /** Short volumes have from 4 to 32 blocks. */
+    private static TestGenesis withVolumes(TestGenesis keys, long seed, WorkloadKind business) {
+        boolean isFixed = seed < FIRST_SEED_WITH_SHORT_VOLUMES
+                || (seed >= FIRST_SEED_WITH_NEW_MEMBERS && seed < FIRST_SEED_WITH_NEW_MEMBERS + 100);
+        boolean areShort = business == WorkloadKind.EVERYTHING && !isFixed && seed % 5 < 3;
+        return areShort ? keys.withVolumeBlocks(4 + Math.floorMod(seed, 29)) : keys;
     }
 
     /** In one run of four the members have so little room that they run out of it, and ended holds are forgotten. */

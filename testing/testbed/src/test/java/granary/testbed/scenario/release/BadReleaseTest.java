@@ -11,6 +11,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Peer;
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.VoteMark;
@@ -146,6 +147,11 @@ class BadReleaseTest {
 
     /** Stands for a wrong decoder. It spares the first record, or no node would get as far as its other records. */
     private record MisreadDisk(Disk sound, UnaryOperator<byte[]> mistake) implements Disk {
+        @Override
+        public ImmutableFiles files() {
+            return sound.files();
+        }
+
         @Override
         public byte[] get(byte[] key) {
             byte[] value = sound.get(key);

@@ -1,6 +1,7 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
 import java.util.List;
@@ -8,6 +9,11 @@ import java.util.function.BiConsumer;
 
 /** The same disk, except that something else happens when it is asked to sync. */
 record DiskWithOddSync(Disk disk, BiConsumer<Writes, Runnable> instead) implements Disk {
+    @Override
+    public ImmutableFiles files() {
+        return disk.files();
+    }
+
     @Override
     public byte[] get(byte[] key) {
         return disk.get(key);

@@ -1,0 +1,201 @@
+package granary.storage.pack;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.volume.FileFlaw;
+import granary.storage.store.BatchKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds pieces in the packs, for one task. Whatever is damaged or wrong reads as absent, and is noted for the {@link VolumeCatalogue}. */
+public final class PackReader implements AutoCloseable {
+    /** What a reader is charged for each file that is opened for it. */
+    private static final int OPEN_COST_BYTES = 4096;
+
+    /** Once a task's reads of packs have cost this much, it opens no further volume. */
+    private static final int MAX_COST_BYTES = 8 << 20;
+
+    /** The flaws that one task has met, by volume. */
+    public static final class Findings {
+        final SortedMap<Long, FileFlaw> flaws = new TreeMap<>();
+
+        private Findings() {}
+    }
+
+    private final Packs packs;
+    private final Findings findings = new Findings();
+    private long openVolume = -1;
+    private ImmutableFiles.@Nullable Reader pack;
+    private ImmutableFiles.@Nullable Reader proofs;
+
+    /** The head with which the last search by time ended, and the earliest time for which it would again. */
+    private @Nullable PackHead reached;
+
+    private long reachedFromMillis;
+    private long costBytes;
+
+    PackReader(Packs packs) {
+        this.packs = packs;
+    }
+
+    /** Returns what the packs have of the batch. It was ordered at most a batch lifetime before its expiry, if at all. */
+    public List<Piece> find(BatchKey key) {
+        PackHead head = firstEndingFrom(key.expiryMillis() - packs.lifetimeMillis);
+        while (head != null && head.first().timeMillis() <= key.expiryMillis()) {
+            List<Piece> pieces = findIn(head, key);
+            if (!pieces.isEmpty()) {
+                return pieces;
+            }
+            head = nextHead(head.volume() + 1, Long.MAX_VALUE);
+        }
+        return List.of();
+    }
+
+    /** What the reads so far have cost, beyond the bytes of their pieces. */
+    public long costBytes() {
+        return costBytes;
+    }
+
+    public Findings findings() {
+        return findings;
+    }
+
+    @Override
+    public void close() {
+        Stream.of(Optional.ofNullable(pack), Optional.ofNullable(proofs))
+                .flatMap(Optional::stream)
+                .forEach(ImmutableFiles.Reader::close);
+        pack = null;
+        proofs = null;
+        openVolume = -1;
+    }
+
+    List<Piece> findIn(PackHead head, BatchKey key) {
+        long shardStart = 0;
+        long proofsStart = 0;
+        for (PackHead.StripeEntry stripe : head.stripes()) {
+            if (key.expiryMillis() >= stripe.leastExpiryMillis() && key.expiryMillis() <= stripe.mostExpiryMillis()) {
+                List<Piece> pieces = findIn(head, stripe, shardStart, proofsStart, key);
+                if (!pieces.isEmpty()) {
+                    return pieces;
+                }
+            }
+            shardStart += stripe.shardBytes();
+            proofsStart += stripe.proofsBytes();
+        }
+        return List.of();
+    }
+
+    /** Returns null unless one of the volume's files has a sound head. */
+    @Nullable
+    PackHead head(long volume) {
+        PackHead head = packs.cached(volume);
+        return head != null || findings.flaws.containsKey(volume) ? head : readHead(volume);
+    }
+
+    /** Notes what is amiss with the heads that the files have now. */
+    void checkHeads(long volume) {
+        packs.forget(volume);
+        var _ = readHead(volume);
+    }
+
+    private List<Piece> findIn(
+            PackHead head, PackHead.StripeEntry stripe, long shardStart, long proofsStart, BatchKey key) {
+        open(head.volume());
+        try {
+            if (pack != null && proofs != null) {
+                return new StripeFiles(pack, shardStart, proofs, proofsStart, stripe.batches())
+                        .find(key, packs.code, packs.seat);
+            }
+        } catch (StripeFiles.DamagedPartException _) {
+            findings.flaws.putIfAbsent(head.volume(), FileFlaw.DAMAGED);
+        } catch (MalformedException _) {
+            // Unless the files have been replaced since that head was read.
+            if (head.equals(readHead(head.volume()))) {
+                findings.flaws.put(head.volume(), FileFlaw.WRONG);
+            }
+        }
+        return List.of();
+    }
+
+    private @Nullable PackHead readHead(long volume) {
+        open(volume);
+        PackHead found = null;
+        // The proofs are replaced first, so their head prevails.
+        for (ImmutableFiles.Reader file : Arrays.asList(pack, proofs)) {
+            try {
+                PackHead head = file == null ? null : packs.headIn(file, volume);
+                if (head != null) {
+                    packs.remember(head);
+                    found = head;
+                } else if (file != null) {
+                    findings.flaws.putIfAbsent(volume, FileFlaw.DAMAGED);
+                }
+            } catch (MalformedException _) {
+                findings.flaws.put(volume, FileFlaw.WRONG);
+            }
+        }
+        return found;
+    }
+
+    private void open(long volume) {
+        if (volume == openVolume) {
+            return;
+        }
+        close();
+        if (costBytes < MAX_COST_BYTES) {
+            costBytes += 2 * OPEN_COST_BYTES;
+            openVolume = volume;
+            pack = packs.files.open(new ImmutableFiles.Name(Packs.PACK, volume));
+            proofs = packs.files.open(new ImmutableFiles.Name(Packs.PROOFS, volume));
+            if (pack == null || proofs == null) {
+                findings.flaws.putIfAbsent(volume, FileFlaw.MISSING);
+            }
+        }
+    }
+
+    /** Returns the head of the first volume whose last block is not before this time, by binary search. */
+    private @Nullable PackHead firstEndingFrom(long millis) {
+        if (reached != null
+                && millis >= reachedFromMillis
+                && millis <= reached.last().timeMillis()) {
+            return reached;
+        }
+        reached = null;
+        long low = 0;
+        for (long high = packs.present().last() + 1; low < high; ) {
+            long middle = (low + high) >>> 1;
+            PackHead head = nextHead(middle, high);
+            if (head != null && head.last().timeMillis() < millis) {
+                low = head.volume() + 1;
+            } else {
+                high = middle;
+                if (head != null) {
+                    reached = head;
+                    reachedFromMillis = Math.min(millis, head.first().timeMillis());
+                }
+            }
+        }
+        return reached;
+    }
+
+    /** Returns the first head that can be read of the volumes with {@code from <= number < until}. */
+    private @Nullable PackHead nextHead(long from, long until) {
+        NumberRanges present = packs.present();
+        for (long volume = present.ceiling(from);
+                volume < until && costBytes < MAX_COST_BYTES;
+                volume = present.ceiling(volume + 1)) {
+            PackHead head = head(volume);
+            if (head != null) {
+                return head;
+            }
+        }
+        return null;
+    }
+}

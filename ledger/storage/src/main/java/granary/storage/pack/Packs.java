@@ -1,0 +1,87 @@
+package granary.storage.pack;
+
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.NodeIdentity;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One seat's packs and proof files, and a cache of their heads. Tasks share it, and each reads through its own {@link PackReader}. */
+public final class Packs {
+    public static final String PACK = "packs";
+    public static final String PROOFS = "proofs";
+
+    /** The heads of packs that are kept in memory have at most so many stripes in all, counting four more for each head. */
+    private static final int CACHED_STRIPES = 8192;
+
+    final ImmutableFiles files;
+    final BatchCode code;
+    final Hash network;
+    final int seat;
+    final long lifetimeMillis;
+
+    private final LinkedHashMap<Long, PackHead> heads = new LinkedHashMap<>(16, 1, true);
+    private int cachedStripes;
+    private volatile NumberRanges present = NumberRanges.EMPTY;
+
+    public Packs(NodeIdentity identity, ImmutableFiles files) {
+        this.files = files;
+        code = identity.verifier().batches().code();
+        network = identity.epoch().network();
+        seat = identity.self().index();
+        lifetimeMillis = identity.epoch().timing().batchLifetimeMillis();
+    }
+
+    /** The caller is a task, and closes the reader before it ends. */
+    public PackReader reader() {
+        return new PackReader(this);
+    }
+
+    public boolean isOwn(Piece piece, Hash batch) {
+        return piece.index() == code.pieceOf(seat, batch);
+    }
+
+    /** The volumes that have both their files, sound or not, as far as is known. */
+    NumberRanges present() {
+        return present;
+    }
+
+    void setPresent(NumberRanges volumes) {
+        present = volumes;
+    }
+
+    /** Returns null if the head is damaged, and throws a {@link MalformedException} if the file is not this seat's of that volume. */
+    @Nullable
+    PackHead headIn(ImmutableFiles.Reader file, long volume) {
+        PackHead head = PackHead.endOf(file);
+        MalformedException.require(
+                head == null || (head.network().equals(network) && head.seat() == seat && head.volume() == volume),
+                "the file is of another network, seat or volume");
+        return head;
+    }
+
+    synchronized @Nullable PackHead cached(long volume) {
+        return heads.get(volume);
+    }
+
+    synchronized void remember(PackHead head) {
+        forget(head.volume());
+        heads.put(head.volume(), head);
+        cachedStripes += weightOf(head);
+        while (cachedStripes > CACHED_STRIPES && heads.size() > 1) {
+            forget(heads.firstEntry().getKey());
+        }
+    }
+
+    synchronized void forget(long volume) {
+        PackHead head = heads.remove(volume);
+        cachedStripes -= head == null ? 0 : weightOf(head);
+    }
+
+    private static int weightOf(PackHead head) {
+        return 4 + head.stripes().size();
+    }
+}

@@ -1,0 +1,26 @@
+package granary.storage.pack;
+
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
+import granary.storage.store.StoredPiece;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Obtains from other nodes what this node should have of ordered batches. */
+public interface PieceSource {
+    /** A timely batch, by its place in a final block whose certificate has not been verified. */
+    record Wanted(Block block, int place) {
+        public SignedHeader signedHeader() {
+            return block.certificate().batches().get(place);
+        }
+    }
+
+    /**
+     * Calls back once, in a later event, with one holding for each batch, in order. That has no piece only if the block's
+     * certificate is false. The list must not be empty, and the caller bounds how many calls it has open.
+     */
+    void obtain(List<Wanted> batches, Consumer<List<StoredPiece>> done);
+
+    /** No open call is answered. */
+    void cancelAll();
+}

@@ -1,0 +1,250 @@
+package granary.storage.pack;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.genesis.Volumes;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
+import granary.protocol.port.UnreadableDataException;
+import granary.storage.store.BatchKey;
+import granary.storage.store.StorageTable;
+import granary.storage.store.StoredPiece;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to make a volume's files. It cuts the blocks into stripes as they come, gathers each stripe's pieces, and has a
+ * {@link PackWriter} write them in order.
+ */
+final class VolumeBuild {
+    /** The stripes whose pieces may be gathered at once, so that fetching, rebuilding and writing overlap. */
+    private static final int OPEN_STRIPES = 4;
+
+    /** What all the builds of a node share. */
+    record Parts(
+            Host host,
+            Disk disk,
+            Volumes volumes,
+            Packs packs,
+            BlockDescent blocks,
+            PieceSource peers,
+            PackingPace pace) {}
+
+    private static final class OpenStripe {
+        final Stripe stripe;
+
+        @Nullable
+        List<StoredPiece> holdings;
+
+        OpenStripe(Stripe stripe) {
+            this.stripe = stripe;
+        }
+    }
+
+    private final Parts parts;
+    private final long volume;
+    private final Consumer<PackWriter.Outcome> ended;
+    private final HostScope scope;
+    private final Host host;
+    private final PackWriter writer;
+
+    /** The blocks that have come and are in no stripe yet, lowest first. */
+    private final Deque<Block> uncut = new ArrayDeque<>();
+
+    private final Deque<OpenStripe> open = new ArrayDeque<>();
+    private BlockDescent.Anchor next;
+    private long uncutBytes;
+    private long writtenBlocks;
+    private long writtenStripes;
+    private long writtenBytes;
+    private boolean fetching;
+    private boolean writing;
+    private boolean inTask;
+    private boolean abandoned;
+
+    /** The anchor is the volume's last block, or one above it. */
+    VolumeBuild(Parts parts, long volume, BlockDescent.Anchor anchor, Consumer<PackWriter.Outcome> ended) {
+        this.parts = parts;
+        this.volume = volume;
+        this.ended = ended;
+        next = anchor;
+        scope = new HostScope(parts.host());
+        host = scope.host();
+        writer = new PackWriter(parts.packs(), volume);
+    }
+
+    long volume() {
+        return volume;
+    }
+
+    long writtenBlocks() {
+        return writtenBlocks;
+    }
+
+    /** Does whatever can be done next. */
+    void advance() {
+        long firstHeight = parts.volumes().firstHeight(volume);
+        boolean hasAllBlocks = next.height() < firstHeight;
+        while (open.size() < OPEN_STRIPES && (uncutBytes >= Stripe.FULL_BYTES || (hasAllBlocks && !uncut.isEmpty()))) {
+            gather(cutStripe());
+        }
+        if (!fetching && !hasAllBlocks && uncutBytes < Stripe.FULL_BYTES) {
+            fetching = true;
+            parts.blocks().fetch(next, firstHeight, this::onBlocks);
+        }
+        List<StoredPiece> holdings = open.isEmpty() ? null : open.element().holdings;
+        if (!writing && holdings != null) {
+            write(open.element().stripe, holdings);
+        } else if (!writing && hasAllBlocks && open.isEmpty()) {
+            step(writer::sync, this::check);
+        }
+    }
+
+    /** Ends the build as soon as its writer is idle. */
+    void abandon() {
+        abandoned = true;
+        if (!inTask) {
+            end(PackWriter.Outcome.ABANDONED);
+        }
+    }
+
+    private void onBlocks(List<Block> blocks) {
+        fetching = false;
+        next = BlockDescent.Anchor.parentOf(blocks.getFirst().header());
+        for (Block block : blocks.reversed()) {
+            if (parts.volumes().of(block.height()) == volume) {
+                uncut.addFirst(block);
+                uncutBytes += Stripe.bytesOf(block);
+            }
+        }
+        advance();
+    }
+
+    private Stripe cutStripe() {
+        var blocks = new ArrayList<Block>();
+        long bytes = 0;
+        while (bytes < Stripe.FULL_BYTES && !uncut.isEmpty()) {
+            blocks.add(uncut.removeLast());
+            bytes += Stripe.bytesOf(blocks.getLast());
+        }
+        uncutBytes -= bytes;
+        return new Stripe(blocks.reversed());
+    }
+
+    private void gather(Stripe stripe) {
+        var opened = new OpenStripe(stripe);
+        open.add(opened);
+        host.workers()
+                .runInBackground(
+                        () -> ownHoldings(stripe),
+                        own -> obtainRest(stripe, own, all -> {
+                            opened.holdings = all;
+                            advance();
+                        }));
+    }
+
+    /** Runs as a task. */
+    private List<StoredPiece> ownHoldings(Stripe stripe) {
+        try (PackReader reader = parts.packs().reader()) {
+            PackHead old = reader.head(volume);
+            var holdings = new ArrayList<StoredPiece>();
+            for (BatchHeader header : stripe.batches()) {
+                BatchKey key = BatchKey.of(header);
+                List<Piece> pieces = old == null ? List.of() : reader.findIn(old, key);
+                byte[] stored = pieces.isEmpty() ? parts.disk().salvage(StorageTable.PIECES.key(key)) : null;
+                holdings.add(new StoredPiece(
+                        header,
+                        stored == null
+                                ? pieces
+                                : UnreadableDataException.decodeStored(stored, StoredPiece::read)
+                                        .pieces()));
+            }
+            return holdings;
+        }
+    }
+
+    /** Nobody promised to keep a batch that was ordered outside its lifetime, so that is not asked for. */
+    private void obtainRest(Stripe stripe, List<StoredPiece> own, Consumer<List<StoredPiece>> done) {
+        var wanted = new LinkedHashMap<Integer, PieceSource.Wanted>();
+        int number = 0;
+        for (Block block : stripe.blocks()) {
+            for (int place = 0; place < block.certificate().batches().size(); place++, number++) {
+                StoredPiece holding = own.get(number);
+                if (holding.pieces().isEmpty()
+                        && holding.header().mayBeOrderedAt(block.header().timeMillis())) {
+                    wanted.put(number, new PieceSource.Wanted(block, place));
+                }
+            }
+        }
+        if (wanted.isEmpty()) {
+            done.accept(own);
+            return;
+        }
+        parts.peers().obtain(List.copyOf(wanted.values()), obtained -> {
+            var all = new ArrayList<>(own);
+            Iterator<StoredPiece> each = obtained.iterator();
+            wanted.keySet().forEach(at -> all.set(at, each.next()));
+            done.accept(all);
+        });
+    }
+
+    private void write(Stripe stripe, List<StoredPiece> holdings) {
+        long bytes = stripe.blocks().stream().mapToLong(Block::bytes).sum()
+                + holdings.stream().mapToLong(StoredPiece::pieceBytes).sum();
+        step(() -> writer.append(stripe, holdings), () -> {
+            writtenBlocks += stripe.blocks().size();
+            writtenBytes += bytes;
+            writtenStripes++;
+            host.clock().after(parts.pace().restMillis(stripe.blocks().size(), bytes), () -> {
+                writing = false;
+                open.remove();
+                advance();
+            });
+        });
+    }
+
+    private void check() {
+        step(writer::checkNext, () -> {
+            if (writer.isChecked()) {
+                step(writer::publish, () -> end(PackWriter.Outcome.DONE));
+            } else {
+                host.clock()
+                        .after(
+                                parts.pace().restMillis(writtenBlocks / writtenStripes, writtenBytes / writtenStripes),
+                                this::check);
+            }
+        });
+    }
+
+    private void step(Supplier<PackWriter.Outcome> task, Runnable then) {
+        writing = true;
+        inTask = true;
+        host.workers().runInBackground(task, outcome -> {
+            inTask = false;
+            if (outcome == PackWriter.Outcome.DONE && !abandoned) {
+                then.run();
+            } else {
+                end(outcome);
+            }
+        });
+    }
+
+    private void end(PackWriter.Outcome outcome) {
+        inTask = true;
+        scope.close();
+        parts.blocks().cancel();
+        parts.peers().cancelAll();
+        parts.host()
+                .workers()
+                .runInBackground(writer::close, _ -> ended.accept(abandoned ? PackWriter.Outcome.ABANDONED : outcome));
+    }
+}

@@ -1,0 +1,203 @@
+package granary.storage.pack;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.Volumes;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Monitor;
+import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
+import granary.protocol.volume.FileFlaw;
+import granary.storage.store.StorageTable;
+
+/**
+ * Knows how many volumes are closed, and where this node has each. A closed volume is in sound files, unless it is in one of
+ * three sets, which the disk keeps.
+ *
+ * <ul>
+ *   <li><b>Unpacked:</b> the database has all its pieces. A volume begins so if the node has followed all of it.
+ *   <li><b>Absent:</b> a file is missing. A volume begins so if the node has jumped over any of it.
+ *   <li><b>Damaged:</b> a checksum has failed. The sound parts are still served.
+ * </ul>
+ *
+ * <p>The node <i>lacks</i> the last two kinds, and a volume whose files are wrong although their checksums hold. Those are
+ * never replaced, and the operator must move them away.
+ */
+public final class VolumeCatalogue {
+    /** The record on disk. */
+    record Stored(long closed, NumberRanges unpacked, NumberRanges absent, NumberRanges damaged) implements Encodable {
+        /** Files can outlive a database. A pack is made only of a closed volume, so the last one shows how many there were. */
+        static Stored on(Disk disk) {
+            byte[] stored = disk.get(StorageTable.VOLUMES.first());
+            return stored == null
+                    ? new Stored(
+                            disk.files().last(Packs.PACK).orElse(-1) + 1,
+                            NumberRanges.EMPTY,
+                            NumberRanges.EMPTY,
+                            NumberRanges.EMPTY)
+                    : UnreadableDataException.decodeStored(
+                            stored,
+                            in -> new Stored(
+                                    in.i64(), NumberRanges.read(in), NumberRanges.read(in), NumberRanges.read(in)));
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.i64(closed).put(unpacked).put(absent).put(damaged);
+        }
+    }
+
+    private final Volumes volumes;
+    private final Monitor monitor;
+    private final Disk disk;
+    private final Packs packs;
+    private long closed;
+    private NumberRanges unpacked;
+    private NumberRanges absent;
+    private NumberRanges damaged;
+    private NumberRanges wrong = NumberRanges.EMPTY;
+    private int reopenings;
+    private boolean unsaved = true;
+
+    public VolumeCatalogue(Volumes volumes, Monitor monitor, Disk disk, Packs packs) {
+        this.volumes = volumes;
+        this.monitor = monitor;
+        this.disk = disk;
+        this.packs = packs;
+        Stored stored = Stored.on(disk);
+        closed = stored.closed();
+        unpacked = stored.unpacked();
+        absent = stored.absent();
+        damaged = stored.damaged();
+        onChanged();
+    }
+
+    /** Whether the block is in a closed volume, so that following it must queue no repair. */
+    public boolean isClosed(long height) {
+        return volumes.of(height) < closed;
+    }
+
+    /** Closes the volumes up to this sealed height, through which the database has every piece that the files need not have. */
+    public void closeHeld(long sealedHeight, Writes writes) {
+        if (volumes.closedAt(sealedHeight) > closed) {
+            unpacked = unpacked.plus(closeThrough(sealedHeight));
+            onChanged();
+            saveIn(writes);
+        }
+    }
+
+    /** Closes the volumes up to this sealed height, to which the node jumps in the same writes. */
+    public void closeSkipped(long sealedHeight, Writes writes) {
+        absent = absent.plus(closeThrough(sealedHeight));
+        onChanged();
+        saveIn(writes);
+    }
+
+    /** The blocks above this height were sealed by retired keys. Their volumes are built again when they truly close. */
+    public void reopenAbove(long height, Writes writes) {
+        var reopened = NumberRanges.of(volumes.closedAt(height), closed);
+        closed -= reopened.size();
+        unpacked = unpacked.minus(reopened);
+        absent = absent.minus(reopened);
+        damaged = damaged.minus(reopened);
+        wrong = wrong.minus(reopened);
+        reopenings++;
+        onChanged();
+        saveIn(writes);
+    }
+
+    /** The database has lost a piece, which may be of any unpacked volume. */
+    public void distrustDatabase(Writes writes) {
+        absent = absent.plus(unpacked);
+        unpacked = NumberRanges.EMPTY;
+        saveIn(writes);
+    }
+
+    public void report(PackReader.Findings findings) {
+        findings.flaws.forEach(this::report);
+    }
+
+    void report(long volume, FileFlaw flaw) {
+        var one = NumberRanges.of(volume);
+        if (flaw == FileFlaw.WRONG && !wrong.contains(volume)) {
+            monitor.count("alarm.wrong_file", 1);
+            monitor.warn(
+                    "a pack or proof file has wrong contents although its checksums hold, and is kept; the status names it");
+            wrong = wrong.plus(one);
+        } else if (flaw == FileFlaw.MISSING && wrong.contains(volume)) {
+            wrong = wrong.minus(one);
+        }
+        if (flaw == FileFlaw.MISSING && packs.present().contains(volume)) {
+            absent = absent.plus(one);
+            damaged = damaged.minus(one);
+            onChanged();
+        } else if (flaw == FileFlaw.DAMAGED && packs.present().contains(volume) && !damaged.contains(volume)) {
+            monitor.count("packs_damaged", 1);
+            damaged = damaged.plus(one);
+            onChanged();
+        }
+    }
+
+    void onPacked(long volume) {
+        var one = NumberRanges.of(volume);
+        unpacked = unpacked.minus(one);
+        absent = absent.minus(one);
+        damaged = damaged.minus(one);
+        packs.forget(volume);
+        onChanged();
+        save();
+    }
+
+    /** Writes what has changed. Whatever a crash loses of that is found or done again. */
+    void save() {
+        if (unsaved && closed > 0) {
+            disk.write(saveIn(new Writes()), () -> {});
+        }
+    }
+
+    /** A build that began before this last changed may have a false anchor. */
+    int reopenings() {
+        return reopenings;
+    }
+
+    long closed() {
+        return closed;
+    }
+
+    NumberRanges lacking() {
+        return absent.plus(damaged).plus(wrong.minus(unpacked));
+    }
+
+    NumberRanges wrong() {
+        return wrong;
+    }
+
+    NumberRanges unpacked() {
+        return unpacked;
+    }
+
+    NumberRanges toBuild() {
+        return unpacked.plus(absent).plus(damaged).minus(wrong);
+    }
+
+    /** The volumes whose files have no known flaw. */
+    NumberRanges sound() {
+        return packs.present().minus(damaged).minus(wrong);
+    }
+
+    private NumberRanges closeThrough(long sealedHeight) {
+        var newly = NumberRanges.of(closed, volumes.closedAt(sealedHeight));
+        closed += newly.size();
+        return newly;
+    }
+
+    private void onChanged() {
+        unsaved = true;
+        packs.setPresent(NumberRanges.of(0, closed).minus(unpacked).minus(absent));
+    }
+
+    private Writes saveIn(Writes writes) {
+        unsaved = false;
+        return writes.put(StorageTable.VOLUMES.first(), new Stored(closed, unpacked, absent, damaged).encode());
+    }
+}

@@ -1,0 +1,262 @@
+package granary.storage.pack;
+
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Writes;
+import granary.protocol.volume.FileFlaw;
+import granary.protocol.volume.FileScrubber;
+import granary.protocol.volume.RepairProgress;
+import granary.storage.store.PieceIndex;
+import granary.storage.store.StorageTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the files of one closed volume after another, newest first, and scrubs those that exist. The order gives every build
+ * its anchor: the pack above names the volume's last block, and the newest volume lies just below a sealed block.
+ */
+public final class VolumePacker {
+    /** How often an idle packer looks for a volume to build. */
+    private static final long REVIEW_MILLIS = 250;
+
+    /** The wait after a volume could not be written. It doubles with each failure in a row. */
+    private static final long LEAST_RETRY_MILLIS = 1000;
+
+    /** The longest wait after a volume could not be written. */
+    private static final long MOST_RETRY_MILLIS = 30_000;
+
+    private record Start(Optional<BlockDescent.Anchor> anchor, PackReader.Findings findings) {}
+
+    private final Host host;
+    private final VolumeBuild.Parts parts;
+    private final VolumeCatalogue catalogue;
+    private final Supplier<BlockHeader> sealed;
+    private final PackedPieceSweeper sweeper;
+    private final List<FileScrubber> scrubbers;
+    private final RepairProgress progress;
+    private @Nullable VolumeBuild build;
+    private PackWriter.Outcome lastOutcome = PackWriter.Outcome.DONE;
+    private int reopeningsAtBegin;
+    private boolean started;
+    private boolean hasListedFiles;
+    private boolean hasSweptAll;
+    private boolean busy;
+    private boolean hadWork;
+    private long packFromMillis = Long.MIN_VALUE;
+    private long retryFromMillis = Long.MIN_VALUE;
+    private long retryMillis = LEAST_RETRY_MILLIS;
+
+    /** The supplier gives the highest block that the node knows to be sealed. */
+    public VolumePacker(
+            NodeIdentity identity,
+            Host host,
+            Disk disk,
+            Packs packs,
+            VolumeCatalogue catalogue,
+            PieceIndex index,
+            PieceSource peers,
+            Supplier<BlockHeader> sealed) {
+        this.host = host;
+        this.catalogue = catalogue;
+        this.sealed = sealed;
+        parts = new VolumeBuild.Parts(
+                host,
+                disk,
+                identity.genesis().volumes(),
+                packs,
+                new BlockDescent(identity, host),
+                peers,
+                new PackingPace(identity.genesis(), catalogue, host));
+        sweeper = new PackedPieceSweeper(host, disk, packs, catalogue, index);
+        progress = new RepairProgress(host, "volumes");
+        scrubbers = Stream.of(Packs.PACK, Packs.PROOFS)
+                .map(kind -> new FileScrubber(
+                        host,
+                        disk,
+                        StorageTable.SCRUBBED.key(out -> out.text(kind)),
+                        kind,
+                        new ScrubbedPacks(packs, catalogue)))
+                .toList();
+        hasListedFiles = catalogue.closed() == 0;
+    }
+
+    /** Call this when the node starts, and whenever a volume may have closed. A ledger without one needs no timer. */
+    public void wake() {
+        if (!started && catalogue.closed() > 0) {
+            started = true;
+            scrubbers.forEach(FileScrubber::start);
+            host.clock().every(REVIEW_MILLIS, this::review);
+        }
+        if (started) {
+            review();
+        }
+    }
+
+    public void enter(Epoch next) {
+        parts.blocks().enter(next);
+    }
+
+    public void connected(Peer peer) {
+        parts.blocks().connected(peer);
+    }
+
+    public void receive(Peer sender, ChainMessage.Ancestors answer) {
+        parts.blocks().receive(sender, answer);
+    }
+
+    /** Whether the node has looked for all its files since it started, and lacks no closed volume with a block up to this height. */
+    public boolean isIntactThrough(long height) {
+        return hasListedFiles
+                && catalogue.lacking().ceiling(0) > parts.volumes().of(height);
+    }
+
+    /** Says for an operator what keeps the closed volumes from being intact and packed. It is empty if nothing does. */
+    public String detail() {
+        var words = new ArrayList<String>();
+        if (!catalogue.lacking().isEmpty()) {
+            measure();
+            words.add(progress.describe());
+        } else if (!hasListedFiles) {
+            words.add("looking for its packs");
+        } else if (catalogue.unpacked().size() > 2
+                || (lastOutcome != PackWriter.Outcome.DONE
+                        && !catalogue.unpacked().isEmpty())) {
+            words.add("has " + catalogue.unpacked().size() + " of its volumes left to pack");
+        }
+        if (!catalogue.wrong().isEmpty()) {
+            words.add("the files of volume " + catalogue.wrong().last()
+                    + " have wrong contents, and are rebuilt once they are moved away");
+        }
+        switch (lastOutcome) {
+            case NO_ROOM -> words.add("its disk has no room for a pack");
+            case TORN -> words.add("its disk did not keep the last pack that it was given");
+            case WRONG -> words.add("its last pack did not match the chain, so nothing was deleted");
+            case DONE, ABANDONED -> {}
+        }
+        return String.join("; ", words);
+    }
+
+    private void review() {
+        catalogue.save();
+        if (build != null && isAnchorStale()) {
+            build.abandon();
+        }
+        measure();
+        hasListedFiles |= scrubbers.stream().allMatch(FileScrubber::hasListedAll);
+        long nowMillis = host.clock().steadyMillis();
+        NumberRanges waiting = catalogue.toBuild();
+        if (!hadWork && !waiting.isEmpty()) {
+            packFromMillis = nowMillis + parts.pace().firstWaitMillis();
+        }
+        hadWork = !waiting.isEmpty();
+        if (hasListedFiles && !hadWork && !hasSweptAll) {
+            // The last incarnation may have died between publishing a pack and deleting its pieces.
+            hasSweptAll = true;
+            sweeper.sweepNewestRun();
+        }
+        if (hasListedFiles
+                && hadWork
+                && !busy
+                && nowMillis >= retryFromMillis
+                && (nowMillis >= packFromMillis || !catalogue.lacking().isEmpty())) {
+            busy = true;
+            // A file must not outlive the record that its volume is closed and that the database has those before it.
+            parts.disk().sync(new Writes(), () -> beginIfStillNewest(waiting.last()));
+        }
+    }
+
+    private boolean isAnchorStale() {
+        return catalogue.reopenings() != reopeningsAtBegin;
+    }
+
+    private void measure() {
+        NumberRanges lacking = catalogue.lacking();
+        long doneBlocks = build != null && lacking.contains(build.volume()) ? build.writtenBlocks() : 0;
+        progress.update(lacking.size(), lacking.size() * parts.volumes().blocks() - doneBlocks);
+        host.monitor().gauge("volumes_unpacked", catalogue.unpacked().size());
+    }
+
+    /** After a jump, the sealed block may lie years above the volume. */
+    private void beginIfStillNewest(long volume) {
+        if (volume != catalogue.toBuild().last()) {
+            busy = false;
+            return;
+        }
+        long above = catalogue.sound().ceiling(volume + 1);
+        BlockHeader top = sealed.get();
+        reopeningsAtBegin = catalogue.reopenings();
+        host.workers().runInBackground(() -> findAnchor(volume, above, top), start -> {
+            catalogue.report(start.findings());
+            busy = start.anchor().isPresent() && catalogue.toBuild().contains(volume);
+            if (busy) {
+                build = new VolumeBuild(
+                        parts, volume, start.anchor().orElseThrow(), outcome -> onEnded(volume, outcome));
+                build.advance();
+            }
+        });
+    }
+
+    /** Runs as a task. It also looks at the volume's own files, since wrong ones must not be replaced. */
+    private Start findAnchor(long volume, long above, BlockHeader top) {
+        try (PackReader reader = parts.packs().reader()) {
+            reader.checkHeads(volume);
+            Optional<BlockDescent.Anchor> anchor = above < Long.MAX_VALUE
+                    ? Optional.ofNullable(reader.head(above)).map(head -> BlockDescent.Anchor.parentOf(head.first()))
+                    : Optional.of(new BlockDescent.Anchor(top.height(), top.digest()));
+            return new Start(
+                    anchor.filter(found -> found.height() >= parts.volumes().lastHeight(volume)), reader.findings());
+        }
+    }
+
+    private void onEnded(long volume, PackWriter.Outcome outcome) {
+        build = null;
+        busy = false;
+        lastOutcome = outcome;
+        if (outcome == PackWriter.Outcome.DONE && !isAnchorStale()) {
+            host.monitor().count(catalogue.unpacked().contains(volume) ? "volumes_packed" : "volumes_repaired", 1);
+            retryMillis = LEAST_RETRY_MILLIS;
+            scrubbers.forEach(scrubber -> scrubber.onReplaced(volume));
+            catalogue.onPacked(volume);
+            sweeper.sweepAround(volume);
+        } else {
+            host.monitor().count(outcome == PackWriter.Outcome.WRONG ? "alarm.wrong_file" : "packs_given_up", 1);
+            host.monitor().warn("a pack could not be written, and will be tried again; the status says why");
+            retryFromMillis = host.clock().steadyMillis() + retryMillis;
+            retryMillis = Math.min(2 * retryMillis, MOST_RETRY_MILLIS);
+        }
+        review();
+    }
+
+    private record ScrubbedPacks(Packs packs, VolumeCatalogue catalogue) implements FileScrubber.Owner {
+        @Override
+        public long count() {
+            return catalogue.closed();
+        }
+
+        @Override
+        public boolean isRight(long volume, ImmutableFiles.Reader file) {
+            try {
+                var _ = packs.headIn(file, volume);
+                return true;
+            } catch (MalformedException _) {
+                return false;
+            }
+        }
+
+        @Override
+        public void onFlaw(long volume, FileFlaw flaw) {
+            catalogue.report(volume, flaw);
+        }
+    }
+}

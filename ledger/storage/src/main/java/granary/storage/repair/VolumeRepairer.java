@@ -1,0 +1,286 @@
+package granary.storage.repair;
+
+import granary.protocol.batch.BatchCode;
+import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.certificate.SignedHeader;
+import granary.protocol.crypto.Hash;
+import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.follow.PieceFetcher;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Host;
+import granary.protocol.port.HostScope;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import granary.storage.pack.PieceSource;
+import granary.storage.store.StoredPiece;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Obtains the pieces that a closed volume lacks, in three ways, each of which gets what the one before has left. A newcomer copies
+ * them from its predecessor. The {@link StripeFetcher} rebuilds them in bulk. What remains is fetched singly and for as long as
+ * it takes, once its certificate has shown that it exists.
+ */
+public final class VolumeRepairer implements PieceSource {
+    /** One request for many pieces asks each storage node for about so many bytes. */
+    private static final int ANSWER_BYTES = 64 << 10;
+
+    /** About what a piece's Merkle path adds to it. */
+    private static final int PATH_BYTES = 200;
+
+    /** The batches of one stripe that are copied, or fetched singly, at a time. */
+    private static final int SINGLY_AT_ONCE = 64;
+
+    private final Host host;
+    private final SharedRepairRate rate;
+    private final EvidenceStore evidenceStore;
+    private final PieceCopier copier;
+    private final StripeFetcher stripes;
+    private final PieceFetcher fetcher;
+
+    /** Those who wait for each batch that is being copied or fetched singly. Ordering may have named it twice. */
+    private final Map<Hash, List<Consumer<Optional<RebuiltPiece>>>> copying = new HashMap<>();
+
+    private final Map<Hash, List<Consumer<Optional<RebuiltPiece>>>> fetching = new HashMap<>();
+
+    /** The fetches that wait for the rate of repair. */
+    private final Deque<Runnable> unbegun = new ArrayDeque<>();
+
+    private NodeIdentity identity;
+
+    /** Ends the timers and tasks of the calls that have been cancelled. */
+    private HostScope calls;
+
+    public VolumeRepairer(NodeIdentity identity, Host host, SharedRepairRate rate, EvidenceStore evidenceStore) {
+        this.identity = identity;
+        this.host = host;
+        this.rate = rate;
+        this.evidenceStore = evidenceStore;
+        calls = new HostScope(host);
+        copier = new PieceCopier(identity, host);
+        stripes = new StripeFetcher(identity, host);
+        fetcher = PieceFetcher.forRepair(identity.verifier(), host);
+    }
+
+    public void enter(NodeIdentity next) {
+        identity = next;
+        copier.enter(next);
+        stripes.enter(next);
+        fetcher.enter(next.verifier());
+    }
+
+    public void connected(Peer peer) {
+        copier.connected(peer);
+        stripes.connected(peer);
+        fetcher.connected(peer);
+    }
+
+    public void onPieces(Peer sender, StorageMessage.Pieces pieces) {
+        if (!copier.receive(sender, pieces)) {
+            fetcher.receive(sender, pieces);
+        }
+    }
+
+    public void onPieces(NodeId sender, StorageMessage.StripePieces pieces) {
+        stripes.receive(sender, pieces);
+    }
+
+    @Override
+    public void obtain(List<Wanted> batches, Consumer<List<StoredPiece>> done) {
+        var call = new Obtaining(batches);
+        call.singly(
+                call.left().stream()
+                        .filter(wanted -> copier.canCopy(wanted.signedHeader().header()))
+                        .toList(),
+                copying,
+                this::copy,
+                () -> call.inBulk(() -> call.certifiedOnes(() -> done.accept(call.holdings()))));
+    }
+
+    @Override
+    public void cancelAll() {
+        calls.close();
+        calls = new HostScope(host);
+        unbegun.clear();
+        copying.clear();
+        fetching.clear();
+        copier.cancelAll();
+        stripes.cancelAll();
+        fetcher.cancelAll();
+    }
+
+    private void copy(Wanted wanted, Consumer<Optional<RebuiltPiece>> done) {
+        BatchHeader header = wanted.signedHeader().header();
+        if (!copier.canCopy(header)) {
+            calls.host().clock().after(0, () -> done.accept(Optional.empty()));
+            return;
+        }
+        copier.copy(header, copied -> {
+            copied.ifPresent(_ -> host.monitor().count("pieces_copied", 1));
+            done.accept(copied.map(piece -> RebuiltPiece.own(header, piece)));
+        });
+    }
+
+    private void fetch(Wanted wanted, Consumer<Optional<RebuiltPiece>> done) {
+        CertifiedBatch batch = wanted.block().certificate().certified().get(wanted.place());
+        whenAffordable(
+                batch.header().length(),
+                false,
+                () -> fetcher.fetch(batch, fetched -> {
+                    NodeIdentity self = identity;
+                    List<Piece> pieces = fetched.stream().map(Verified::value).toList();
+                    calls.host()
+                            .workers()
+                            .runInBackground(
+                                    () -> Optional.of(RebuiltPiece.from(self, batch.signedHeader(), pieces)), done);
+                }));
+    }
+
+    private void whenAffordable(int bytes, boolean inBulk, Runnable begin) {
+        unbegun.add(() -> {
+            rate.charge(bytes, inBulk);
+            begin.run();
+        });
+        if (unbegun.size() == 1) {
+            calls.host().clock().after(0, this::beginMore);
+        }
+    }
+
+    private void beginMore() {
+        while (!unbegun.isEmpty() && rate.waitMillis() == 0) {
+            unbegun.remove().run();
+        }
+        if (!unbegun.isEmpty()) {
+            calls.host().clock().after(rate.waitMillis(), this::beginMore);
+        }
+    }
+
+    /** One call of {@link #obtain}. */
+    private final class Obtaining {
+        private final List<Wanted> batches;
+        private final Map<BatchHeader, StoredPiece> found = new HashMap<>();
+        private int open;
+
+        Obtaining(List<Wanted> batches) {
+            this.batches = batches;
+        }
+
+        List<Wanted> left() {
+            return batches.stream()
+                    .filter(wanted -> !found.containsKey(wanted.signedHeader().header()))
+                    .toList();
+        }
+
+        List<StoredPiece> holdings() {
+            return batches.stream()
+                    .map(wanted -> wanted.signedHeader().header())
+                    .map(header -> found.getOrDefault(header, new StoredPiece(header, List.of())))
+                    .toList();
+        }
+
+        void singly(
+                List<Wanted> some,
+                Map<Hash, List<Consumer<Optional<RebuiltPiece>>>> waiters,
+                BiConsumer<Wanted, Consumer<Optional<RebuiltPiece>>> way,
+                Runnable then) {
+            if (some.isEmpty()) {
+                then.run();
+                return;
+            }
+            int count = Math.min(SINGLY_AT_ONCE, some.size());
+            open = count;
+            for (Wanted wanted : some.subList(0, count)) {
+                Hash batch = wanted.signedHeader().header().id();
+                var waiting = waiters.computeIfAbsent(batch, _ -> new ArrayList<>());
+                waiting.add(piece -> {
+                    piece.ifPresent(this::keep);
+                    if (--open == 0) {
+                        singly(some.subList(count, some.size()), waiters, way, then);
+                    }
+                });
+                if (waiting.size() == 1) {
+                    way.accept(wanted, piece -> {
+                        if (waiters.remove(batch, waiting)) {
+                            waiting.forEach(waiter -> waiter.accept(piece));
+                        }
+                    });
+                }
+            }
+        }
+
+        void inBulk(Runnable then) {
+            BatchCode code = identity.verifier().batches().code();
+            var unasked = new ArrayDeque<>(left());
+            if (unasked.isEmpty()) {
+                then.run();
+            }
+            while (!unasked.isEmpty()) {
+                var run = new ArrayList<SignedHeader>();
+                int answerBytes = 0;
+                int batchBytes = 0;
+                while (!unasked.isEmpty()
+                        && answerBytes < ANSWER_BYTES
+                        && run.size() < StorageMessage.StripeRequest.MAX_BATCHES) {
+                    run.add(unasked.remove().signedHeader());
+                    answerBytes += PATH_BYTES + code.pieceLength(run.getLast().header());
+                    batchBytes += Math.max(run.getLast().header().length(), code.piecesNeeded() * PATH_BYTES);
+                }
+                open++;
+                whenAffordable(
+                        batchBytes,
+                        true,
+                        () -> stripes.fetch(run, rebuilt -> {
+                            rebuilt.values().forEach(this::keep);
+                            if (--open == 0) {
+                                then.run();
+                            }
+                        }));
+            }
+        }
+
+        void certifiedOnes(Runnable then) {
+            List<Wanted> left = left();
+            if (left.isEmpty()) {
+                then.run();
+                return;
+            }
+            Verifier verifier = identity.verifier();
+            calls.host().workers().runInBackground(() -> certifiedAmong(left, verifier), certified -> {
+                if (certified.size() < left.size()) {
+                    host.monitor().count("false_certificates", 1);
+                }
+                singly(certified, fetching, VolumeRepairer.this::fetch, then);
+            });
+        }
+
+        /** Runs as a task. */
+        private static List<Wanted> certifiedAmong(List<Wanted> batches, Verifier verifier) {
+            var byHeight = new HashMap<Long, Boolean>();
+            return batches.stream()
+                    .filter(wanted -> byHeight.computeIfAbsent(
+                            wanted.block().height(),
+                            _ -> verifier.at(wanted.block().header().epoch())
+                                    .storage()
+                                    .certificate(wanted.block().certificate())
+                                    .holds()))
+                    .toList();
+        }
+
+        private void keep(RebuiltPiece piece) {
+            piece.report(identity.epoch(), host.monitor(), evidenceStore);
+            found.put(piece.holding().header(), piece.holding());
+        }
+    }
+}
