@@ -81,6 +81,7 @@ final class Replica {
     /** Whether the log has restarted since the running block was read from it. */
     private boolean runningIsSuspect;
 
+    private @Nullable Long waitingSinceMillis;
     private int unwrittenBlocks;
     private boolean yielding;
     private boolean paused;
@@ -187,7 +188,12 @@ final class Replica {
             running = null;
             runningIsSuspect = false;
             yieldTurn();
-            finish(current.block, ledger.finish(current.run, host.workers().parallel()));
+            long beganMillis = host.clock().steadyMillis();
+            ExecutedBlock executed = ledger.finish(current.run, host.workers().parallel());
+            if (executed.record().results() > 0) {
+                host.monitor().time("update_register", host.clock().steadyMillis() - beganMillis);
+            }
+            finish(current.block, executed);
         }
     }
 
@@ -205,6 +211,7 @@ final class Replica {
             onApplied(next.block);
             return;
         }
+        long beganMillis = host.clock().steadyMillis();
         ledger.setWindowsLent(true);
         host.workers()
                 .run(
@@ -215,6 +222,7 @@ final class Replica {
                         block -> {
                             ledger.setWindowsLent(false);
                             if (!closed) {
+                                host.monitor().time("apply", host.clock().steadyMillis() - beganMillis);
                                 clients.applied();
                                 onApplied(block);
                                 advance();
@@ -244,10 +252,7 @@ final class Replica {
     }
 
     private @Nullable Running begin() {
-        if (paused
-                || unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS
-                || checkpointer.isOverdue()
-                || node.index.isBackedUp(ledger.capacity())) {
+        if (paused || waitsForDisk()) {
             return null;
         }
         BlockHeader next = node.supply.nextHeader();
@@ -259,6 +264,20 @@ final class Replica {
         }
         ReadyBlock block = node.supply.poll();
         return block == null ? null : new Running(block, ledger.begin(block.header(), block.batches()));
+    }
+
+    private boolean waitsForDisk() {
+        boolean behind = unwrittenBlocks >= MAX_UNWRITTEN_BLOCKS
+                || checkpointer.isOverdue()
+                || node.index.isBackedUp(ledger.capacity());
+        long nowMillis = host.clock().steadyMillis();
+        if (behind && waitingSinceMillis == null) {
+            waitingSinceMillis = nowMillis;
+        } else if (!behind && waitingSinceMillis != null) {
+            host.monitor().time("wait_for_disk", nowMillis - waitingSinceMillis);
+            waitingSinceMillis = null;
+        }
+        return behind;
     }
 
     private boolean isConfirmed(BlockHeader block) {
