@@ -24,7 +24,6 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Origins;
-import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -53,7 +52,7 @@ public final class BlockExecution {
     private final ClaimRules claims;
     private final LayoutWriter results;
     private final Deque<LayoutReader> unread = new ArrayDeque<>();
-    private final long[] prefetched = new long[2 * (GROUP_SIZE + TransactionBody.MAX_OPERATIONS)];
+    private final List<PackedTransactions> batches;
     private @Nullable Trees trees;
     private int sweepsLeft = MOST_SWEPT;
     private int position;
@@ -70,6 +69,7 @@ public final class BlockExecution {
         results = new LayoutWriter(
                 batches.stream().mapToInt(PackedTransactions::count).sum() * Result.BYTES);
         this.header = header;
+        this.batches = batches;
         this.state = state;
         this.window = window;
         this.claims = claims;
@@ -78,6 +78,7 @@ public final class BlockExecution {
 
     /** Runs the whole block, and builds its trees. The rules run on the calling thread, and a large block's hashing is split. */
     public void run(Parallel parallel) {
+        state.expect(PackedTransactions.accountsOf(batches), parallel);
         sweep();
         while (!unread.isEmpty()) {
             runGroup();
@@ -142,14 +143,11 @@ public final class BlockExecution {
         for (VerifiedTransaction transaction : group) {
             keys.add(transaction.key());
             for (int i = 0; i < transaction.operations().size(); i++) {
-                if (transaction.operations().get(i) instanceof Transfer transfer) {
-                    prefetched[count++] = transfer.from();
-                    prefetched[count++] = transfer.to();
-                }
+                count += transaction.operations().get(i) instanceof Transfer ? 2 : 0;
             }
         }
         window.prefetch(keys);
-        state.prefetch(prefetched, count);
+        state.approach(count);
     }
 
     /** A late, early or repeated copy of a transaction has no effect and no result. */

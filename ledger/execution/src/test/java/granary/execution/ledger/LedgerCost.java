@@ -44,12 +44,20 @@ public final class LedgerCost {
     private static final int LEGS = TransactionBody.MAX_OPERATIONS;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-    private record Cost(long nanos, long finishNanos, long bytes) {}
+    private record Cost(long nanos, long serialNanos, long finishNanos, long bytes) {}
 
     private final Fixture fixture = new Fixture(Collections.nCopies(FOUNDED, 1L << 40), MEMBERS);
     private final Ledger ledger = fixture.open(1);
     private final RandomGenerator random = new SplittableRandom(1);
     private long serial;
+    private long splitNanos;
+
+    /** Runs the parts in turn, and adds up the time that several cores could have shared. */
+    private final Parallel parallel = (parts, part) -> {
+        long began = THREADS.getCurrentThreadCpuTime();
+        Parallel.SERIAL.forEach(parts, part);
+        splitNanos += parts > 1 ? THREADS.getCurrentThreadCpuTime() - began : 0;
+    };
 
     private LedgerCost() {}
 
@@ -85,8 +93,9 @@ public final class LedgerCost {
                 .toList()
                 .get(blocks / 4);
         System.out.printf(
-                "%d ns and %d bytes a transaction; finishing the block took %d ms; the root is %s%n",
+                "%d ns, of which %d are serial, and %d bytes a transaction; finishing the block took %d ms; the root is %s%n",
                 median.nanos / size,
+                median.serialNanos / size,
                 median.bytes / size,
                 median.finishNanos / 1_000_000,
                 ledger.head().state().root());
@@ -101,11 +110,13 @@ public final class LedgerCost {
 
         BlockExecution run = ledger.begin(header, batches);
         ledger.forgetIdsClosedAt(header.timeMillis());
-        run.run(Parallel.SERIAL);
+        splitNanos = 0;
+        run.run(parallel);
         long applied = THREADS.getCurrentThreadCpuTime();
-        ledger.finish(run, Parallel.SERIAL);
+        ledger.finish(run, parallel);
         return new Cost(
                 THREADS.getCurrentThreadCpuTime() - began,
+                THREADS.getCurrentThreadCpuTime() - began - splitNanos,
                 THREADS.getCurrentThreadCpuTime() - applied,
                 THREADS.getCurrentThreadAllocatedBytes() - bytes);
     }

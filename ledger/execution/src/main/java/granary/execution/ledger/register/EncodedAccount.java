@@ -56,6 +56,16 @@ public final class EncodedAccount {
         entries.copyTo(target, offset + 2 * Long.BYTES);
     }
 
+    public EncodedAccount copy() {
+        byte[] own = Arrays.copyOfRange(bytes, start, tailAt + TAIL_BYTES);
+        return new EncodedAccount(own, 0, own.length);
+    }
+
+    /** Prefetches the bytes by reading from both their ends. */
+    public int touch() {
+        return bytes[start] + bytes[tailAt + TAIL_BYTES - 1];
+    }
+
     public Account decode() {
         return (Account) RegisterRecord.read(new LayoutReader(bytes, start, tailAt + TAIL_BYTES - start));
     }

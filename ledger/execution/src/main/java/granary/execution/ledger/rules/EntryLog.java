@@ -49,6 +49,16 @@ final class EntryLog {
         timeMillis = block.timeMillis();
     }
 
+    /** Makes room for so many entries at once, before the block has made any. */
+    void expect(int most) {
+        if (most > earlier.length) {
+            resize(most);
+        }
+        if (most * Entry.MIN_BYTES > entries.capacity()) {
+            entries = ByteBuffer.allocate(most * Entry.MIN_BYTES * 5 / 4);
+        }
+    }
+
     long nextSequence(int member) {
         return sequences[member];
     }

@@ -2,97 +2,103 @@ package granary.execution.ledger.rules;
 
 import granary.execution.ledger.dedup.KeyedHash;
 import granary.execution.ledger.register.Register;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.LongStream;
+import granary.protocol.port.Parallel;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The accounts that the running block has used, in a hash table that no choice of account numbers can crowd. */
+/**
+ * The accounts that the running block uses. Those that its transfers name are looked up before the rules run, on several cores if
+ * they are many, and lie in memory in the order of their first use. The rules, which are serial, then seldom wait for memory.
+ */
 final class WorkingAccounts {
-    private final Register register;
+    /** A large block's accounts are dealt among so many tables, which are filled in parallel. */
+    private static final int MOST_TABLES = 8;
+
+    /** The size of the cache of the accounts that the next few transactions name. */
+    private static final int NEXT_SLOTS = 1024;
+
     private final KeyedHash keyedHash;
-    private final List<WorkingAccount> used = new ArrayList<>();
+    private final AccountTable[] tables;
+    private final long[] expected;
 
-    /** Each place is zero, or has half of a number's keyed hash and then its index in {@link #used}, plus one. */
-    private long[] places;
+    /** For each table, its accounts among the expected ones, and how many of them the rules have come to. */
+    private final WorkingAccount[][] queues;
 
-    /** This field is never read. It keeps the compiler from leaving out {@link #prefetch}. */
+    private final int[] taken;
+    private final @Nullable WorkingAccount[] next = new WorkingAccount[NEXT_SLOTS];
+    private int reached;
+
+    /** This field is never read. It keeps the compiler from leaving out the prefetching. */
     @SuppressWarnings("UnusedVariable")
     private int prefetched;
 
-    /** The table starts with room for so many accounts. */
-    WorkingAccounts(Register register, int expected) {
-        this.register = register;
+    /** The expected numbers may repeat. They change only how fast an account is found. */
+    WorkingAccounts(Register register, long[] expected, Parallel parallel) {
+        this.expected = expected;
         keyedHash = register.keyedHash();
-        places = new long[4 * Integer.highestOneBit(expected + 1)];
+        tables = new AccountTable[parallel.partsFor(expected.length, MOST_TABLES)];
+        queues = new WorkingAccount[tables.length][];
+        taken = new int[tables.length];
+        parallel.forEach(tables.length, table -> {
+            long[] own = expectedIn(table);
+            tables[table] = new AccountTable(register, own.length);
+            queues[table] = tables[table].getAll(own);
+        });
     }
 
-    /** Returns the account, which is read from the register at its first use. It may not {@linkplain WorkingAccount#exists exist}. */
-    WorkingAccount get(long number) {
-        int hash = (int) keyedHash.of(number);
-        for (int at = hash & (places.length - 1); places[at] != 0; at = (at + 1) & (places.length - 1)) {
-            if (hashIn(places[at]) == hash) {
-                WorkingAccount account = used.get((int) places[at] - 1);
-                if (account.number() == number) {
-                    return account;
-                }
-            }
-        }
-        return load(number, hash);
-    }
-
-    /** Fetches those that the block has used from here, and the rest from the register. Each step needs what the one before has fetched. */
-    void prefetch(long[] numbers, int count) {
-        var hashes = new int[count];
-        var items = new long[count];
+    /** Says that the next so many of the expected accounts are about to be used. */
+    void approach(int count) {
+        var accounts = new WorkingAccount[count];
         for (int i = 0; i < count; i++) {
-            hashes[i] = (int) keyedHash.of(numbers[i]);
-            items[i] = places[hashes[i] & (places.length - 1)];
-        }
-        int unused = 0;
-        int found = 0;
-        for (int i = 0; i < count; i++) {
-            if (items[i] != 0 && hashIn(items[i]) == hashes[i]) {
-                items[found++] = items[i];
-            } else {
-                numbers[unused++] = numbers[i];
-            }
+            long hash = keyedHash.of(expected[reached++]);
+            int table = tableOf(hash);
+            accounts[i] = queues[table][taken[table]++];
+            next[(int) hash & (NEXT_SLOTS - 1)] = accounts[i];
         }
         int sum = 0;
-        for (int i = 0; i < found; i++) {
-            WorkingAccount account = used.get((int) items[i] - 1);
-            sum += account.exists() ? account.member() + (int) account.terms().held() : 0;
+        for (WorkingAccount account : accounts) {
+            sum += account.exists() ? account.terms().touch() : 0;
         }
         prefetched += sum;
-        register.prefetch(numbers, unused);
     }
 
-    /** In the order of their first use. */
-    List<WorkingAccount> all() {
-        return used;
+    /** Returns the account, which may not {@linkplain WorkingAccount#exists exist}. */
+    WorkingAccount get(long number) {
+        long hash = keyedHash.of(number);
+        WorkingAccount cached = next[(int) hash & (NEXT_SLOTS - 1)];
+        return cached != null && cached.number() == number ? cached : tables[tableOf(hash)].get(number);
     }
 
-    private WorkingAccount load(long number, int hash) {
-        int slot = register.slotOfAccount(number);
-        var account = new WorkingAccount(number, slot, slot == Register.NO_SLOT ? null : register.accountAt(slot));
-        used.add(account);
-        if (2 * used.size() > places.length) {
-            long[] smaller = places;
-            places = new long[2 * smaller.length];
-            LongStream.of(smaller).filter(item -> item != 0).forEach(this::place);
+    int size() {
+        return Stream.of(tables).mapToInt(table -> table.all().size()).sum();
+    }
+
+    /** The order differs between nodes. */
+    void forEach(Consumer<WorkingAccount> action) {
+        for (AccountTable table : tables) {
+            table.all().forEach(action);
         }
-        place((long) hash << Integer.SIZE | used.size());
-        return account;
     }
 
-    private void place(long item) {
-        int at = hashIn(item) & (places.length - 1);
-        while (places[at] != 0) {
-            at = (at + 1) & (places.length - 1);
+    private long[] expectedIn(int table) {
+        if (tables.length == 1) {
+            return expected;
         }
-        places[at] = item;
+        var own = new long[expected.length / tables.length + 1];
+        int count = 0;
+        for (long number : expected) {
+            if (count == own.length) {
+                own = Arrays.copyOf(own, 2 * count);
+            }
+            own[count] = number;
+            count += tableOf(keyedHash.of(number)) == table ? 1 : 0;
+        }
+        return Arrays.copyOf(own, count);
     }
 
-    private static int hashIn(long item) {
-        return (int) (item >>> Integer.SIZE);
+    private int tableOf(long hash) {
+        return (int) (hash >>> Integer.SIZE) & (tables.length - 1);
     }
 }

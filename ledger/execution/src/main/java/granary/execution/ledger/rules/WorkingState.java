@@ -73,7 +73,7 @@ public final class WorkingState {
         newest = epoch;
         this.epoch = epoch;
         this.register = register;
-        accounts = new WorkingAccounts(register, 0);
+        accounts = noAccounts();
         holds = new HoldQueues(this::memberOf);
         filedEntries = new long[Math.max(Terms.MAX_MEMBERS, epoch.members().size())];
         register.forEachButAccounts(record -> {
@@ -115,9 +115,15 @@ public final class WorkingState {
         return account.exists() ? account : null;
     }
 
-    /** Brings the first so many of these accounts into the processor's cache. The array is overwritten. */
-    public void prefetch(long[] numbers, int count) {
-        accounts.prefetch(numbers, count);
+    /** Looks up the accounts that the block's transfers name, which are given in their order. It comes before any other use of an account. */
+    public void expect(long[] numbers, Parallel parallel) {
+        accounts = new WorkingAccounts(register, numbers, parallel);
+        entries.expect(numbers.length);
+    }
+
+    /** Says that the next so many of the expected accounts are about to be used. */
+    public void approach(int count) {
+        accounts.approach(count);
     }
 
     /** Returns the place of an account that does not exist yet. */
@@ -170,16 +176,16 @@ public final class WorkingState {
     /** Hashes the block's entries, once it has made them all, and gives each account its new head. The register stays as it is. */
     public EntryTree endEntries(Parallel parallel) {
         EntryTree tree = entries.end(parallel);
-        tails = new AccountTails(accounts.all().size());
-        for (WorkingAccount account : accounts.all()) {
+        tails = new AccountTails(accounts.size());
+        accounts.forEach(account -> {
             if (account.hasNewTerms()) {
                 change(load(new RecordKey.OfAccount(account.number())), recordOf(account, tree));
             } else if (account.latestEntry() != EntryLog.NONE) {
                 tails.add(account.slot(), account.balance(), account.held(), tree.hash(account.latestEntry()));
             }
-        }
+        });
         tails.sortBySlot();
-        accounts = new WorkingAccounts(register, accounts.all().size());
+        accounts = noAccounts();
         return tree;
     }
 
@@ -235,6 +241,10 @@ public final class WorkingState {
             cell.changed = true;
             changed.add(cell);
         }
+    }
+
+    private WorkingAccounts noAccounts() {
+        return new WorkingAccounts(register, new long[0], Parallel.SERIAL);
     }
 
     private Cell cellOf(RecordKey key) {
