@@ -50,7 +50,7 @@ final class RocksSettings implements AutoCloseable {
                 // DamageSweepTest still passes. See journal/runtime.md.
                 .setAllowFAllocate(false)
                 .setMaxBgErrorResumeCount(0)
-                .setWriteBufferSize(staggered((large ? 24 : 8) * MIB))
+                .setWriteBufferSize(staggered((large ? 64 : 8) * MIB))
                 .setMaxWriteBufferNumber(3)
                 // Both column families flush together, or an old log could hold the only copy of a write and be lost
                 // unnoticed.
