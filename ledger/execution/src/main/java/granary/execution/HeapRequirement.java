@@ -3,6 +3,7 @@ package granary.execution;
 import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.dedup.IdWindow;
 import granary.execution.ledger.keys.KeyWindow;
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
@@ -123,7 +124,7 @@ public record HeapRequirement(
         var most = new GreatestTerms(Stream.concat(epoch.history().stream().map(Epoch::terms), coming)
                 .toList());
         Timing timing = epoch.timing();
-        long unindexed = tuning.checkpoints().mostUnindexedResults();
+        long unindexed = tuning.checkpoints().mostUnindexedResults(most.scaled(Block.STANDARD_WEIGHT));
         return new HeapRequirement(
                 most.weightWithin(IdWindow.spanMillis(timing)) + unindexed,
                 most.accounts(),

@@ -26,6 +26,7 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Parallel;
 import granary.protocol.state.Attestation;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,7 +190,14 @@ final class Replica {
             runningIsSuspect = false;
             yieldTurn();
             long beganMillis = host.clock().steadyMillis();
-            ExecutedBlock executed = ledger.finish(current.run, host.workers().parallel());
+            Supplier<ExecutedBlock> hashing =
+                    ledger.write(current.run, host.workers().parallel());
+            // The next block is applied while this one is hashed, attested and served.
+            applyNext();
+            if (closed) {
+                return;
+            }
+            ExecutedBlock executed = hashing.get();
             if (executed.record().results() > 0) {
                 host.monitor().time("update_register", host.clock().steadyMillis() - beganMillis);
             }
@@ -256,7 +264,7 @@ final class Replica {
             return null;
         }
         BlockHeader next = node.supply.nextHeader();
-        if (next != null && !next.follows(ledger.head().header())) {
+        if (next != null && !ledger.isNext(next)) {
             if (node.chain.isConfirmed(next.height())) {
                 node.listener.contradicted();
             }
@@ -313,12 +321,7 @@ final class Replica {
         if (!source.batches().isEmpty()) {
             host.monitor().time("execute", host.clock().steadyMillis() - source.arrivedMillis());
         }
-        // The next block is applied while this one's receipts are made.
-        applyNext();
-        if (!closed) {
-            clients.answerFor(block);
-            node.attestor.compareRoots(block.height());
-        }
+        node.attestor.compareRoots(block.height());
     }
 
     private void updateTipTracker() {

@@ -6,7 +6,6 @@ import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.PackedResults;
 import granary.execution.ledger.register.LeafPatches;
 import granary.execution.ledger.register.Register;
-import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.port.Host;
@@ -41,10 +40,10 @@ public final class Checkpointer {
     public record Period(int blocks, int results) {
         /**
          * Returns the most results since the last durable checkpoint: those of the checkpoint that is being written,
-         * and those that pile up behind it.
+         * and those that pile up behind it. A block may begin before the one below it has been counted.
          */
-        public long mostUnindexedResults() {
-            return 2 * ((long) MOST_OVERDUE * results + Block.STANDARD_WEIGHT);
+        public long mostUnindexedResults(int blockWeight) {
+            return 2 * ((long) MOST_OVERDUE * results + 2L * blockWeight);
         }
     }
 

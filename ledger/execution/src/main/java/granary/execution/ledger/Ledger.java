@@ -22,6 +22,7 @@ import granary.protocol.state.BlockRecord;
 import granary.protocol.state.StateSummary;
 import granary.protocol.transaction.Transaction;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The ledger's deterministic state machine, whose state is the register, the windows of ids and payment keys, and the frontier of the history
@@ -36,6 +37,7 @@ public final class Ledger {
     private final IdWindow window;
     private final KeyWindow keys;
     private LedgerHead head;
+    private BlockHeader written;
     private LedgerSize size;
     private boolean windowsAreLent;
     private long forgettableMillis;
@@ -47,6 +49,7 @@ public final class Ledger {
                 "the register and history are not those of the head");
         this.state = new WorkingState(epoch, register);
         this.head = head;
+        written = head.header();
         forgettableMillis = head.timeMillis();
         this.window = window;
         this.keys = keys;
@@ -110,13 +113,33 @@ public final class Ledger {
     }
 
     public ExecutedBlock finish(BlockExecution run, Parallel parallel) {
+        return write(run, parallel).get();
+    }
+
+    /**
+     * Does the first half of {@link #finish}, which writes the register's leaves, and returns the second, which hashes them. In between,
+     * the next block may be begun and handed to a task, and nothing else may be done.
+     */
+    public Supplier<ExecutedBlock> write(BlockExecution run, Parallel parallel) {
         BlockHeader header = run.header();
         requireNext(header);
 
         BlockExecution.Trees trees = run.trees();
+        Supplier<RegisterChange> hashing = state.close(parallel);
+        written = header;
+        size = measure();
+        return () -> complete(header, trees, hashing.get());
+    }
+
+    /** Whether that block follows the last one whose leaves were written. */
+    public boolean isNext(BlockHeader header) {
+        return header.follows(written);
+    }
+
+    private ExecutedBlock complete(BlockHeader header, BlockExecution.Trees trees, RegisterChange change) {
         EntryTree entries = trees.entries();
         ResultTree tree = trees.results();
-        RegisterChange change = state.close(parallel);
+
         var record = new BlockRecord(
                 header.height(),
                 header.digest(),
@@ -127,7 +150,6 @@ public final class Ledger {
                 entries.root());
         HistoryFrontier.Grown history = head.history().append(record);
         head = new LedgerHead(header, summary(register(), history.frontier()), tree.root(), history.frontier());
-        size = measure();
         return new ExecutedBlock(head, record, tree, history.completed(), change, entries, trees.keyLogs());
     }
 
@@ -177,8 +199,8 @@ public final class Ledger {
     }
 
     private void requireNext(BlockHeader header) {
-        if (!header.follows(head.header())) {
-            throw new IllegalStateException("block " + header.height() + " does not follow block " + head.height());
+        if (!isNext(header)) {
+            throw new IllegalStateException("block " + header.height() + " does not follow block " + written.height());
         }
     }
 }

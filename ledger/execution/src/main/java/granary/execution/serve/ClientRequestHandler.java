@@ -92,11 +92,7 @@ public final class ClientRequestHandler {
 
     public void ran(ExecutedBlock block, boolean finalizedItself) {
         readView.ran(block, finalizedItself, clock.steadyMillis());
-        watches.concludeClosed();
-    }
 
-    /** Follows {@link #ran}, by when a task may have the id window again. */
-    public void answerFor(ExecutedBlock block) {
         watches.ran(block);
         keyLogs.ran(block);
         reads.advanceWaiting();

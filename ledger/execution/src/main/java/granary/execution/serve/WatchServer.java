@@ -102,17 +102,20 @@ final class WatchServer {
             }
         }
         deferred = new ArrayList<>();
+        concludeClosed();
         if (anyConcluded) {
             tick();
         }
     }
 
-    /** This needs no id window, so it can be done while the next block is being applied. */
     void ran(ExecutedBlock block) {
         open.concludeAmong(block.results());
+        if (!readView.ledger().windowsAreLent()) {
+            concludeClosed();
+        }
     }
 
-    void concludeClosed() {
+    private void concludeClosed() {
         while (open.mayHaveClosed(this::isClosed) && isClosed(open.firstKey())) {
             reevaluate(open.firstKey());
         }

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -246,11 +247,14 @@ public final class Register {
      */
     public RegisterChange update(
             AccountTails tails, List<Replacement> replaced, List<RecordKey> removed, List<RegisterRecord> added) {
-        return update(tails, replaced, removed, added, Parallel.SERIAL);
+        return write(tails, replaced, removed, added, Parallel.SERIAL).get();
     }
 
-    /** Ends a block in the same way, on several cores if it is large. */
-    public RegisterChange update(
+    /**
+     * Writes the leaves as {@link #update} does, on several cores if they are many, and returns the step that hashes them. Nothing may be
+     * proven until that step has been taken. It touches no leaf, so the next block may run beside it.
+     */
+    public Supplier<RegisterChange> write(
             AccountTails tails,
             List<Replacement> replaced,
             List<RecordKey> removed,
@@ -258,7 +262,7 @@ public final class Register {
             Parallel parallel) {
         int before = size;
         if (tails.count() == 0 && replaced.isEmpty() && removed.isEmpty() && added.isEmpty()) {
-            return new RegisterChange(
+            return () -> new RegisterChange(
                     LeafPatches.NONE, new BlockUndo(before, LeafPatches.NONE, Bytes.EMPTY), ReplacedNodes.NONE);
         }
         Bytes pageRoots = Bytes.wrap(tree.copyOfLevel(LeafRange.MAX_LEVEL));
@@ -270,11 +274,13 @@ public final class Register {
             // The nodes over the last leaf have lost neighbours.
             writes.write(size - 1, leaves.copy(size - 1));
         }
-        SplitWrites.Summary summary = writes.end(size, parallel);
-        return new RegisterChange(
-                summary.redo(),
-                new BlockUndo(before, summary.undo(), pageRoots),
-                tree.update(size, summary.ranges(), parallel));
+        return () -> {
+            SplitWrites.Summary summary = writes.end(size, parallel);
+            return new RegisterChange(
+                    summary.redo(),
+                    new BlockUndo(before, summary.undo(), pageRoots),
+                    tree.update(size, summary.ranges(), parallel));
+        };
     }
 
     static List<RegisterLeaf> decode(byte[][] leaves, int count) {

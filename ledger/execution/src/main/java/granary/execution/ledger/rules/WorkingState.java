@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -189,8 +190,8 @@ public final class WorkingState {
         return tree;
     }
 
-    /** Writes the block's changes to the register, after {@link #endEntries}. */
-    public RegisterChange close(Parallel parallel) {
+    /** Writes the block's changes to the register, after {@link #endEntries}, and returns the step that hashes them. */
+    public Supplier<RegisterChange> close(Parallel parallel) {
         holds.dropSurplus(epoch.capacity(), hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
         for (int member = 0; member < epoch.members().size(); member++) {
             if (entries.nextSequence(member) != filedEntries[member]) {
@@ -198,7 +199,7 @@ public final class WorkingState {
                 put(book(member).withEntries(filedEntries[member]));
             }
         }
-        RegisterChange change = file(parallel);
+        Supplier<RegisterChange> change = file(parallel);
         tails = new AccountTails(0);
         others.clear();
         changed.clear();
@@ -212,7 +213,7 @@ public final class WorkingState {
                 : Objects.requireNonNull(account(number)).member();
     }
 
-    private RegisterChange file(Parallel parallel) {
+    private Supplier<RegisterChange> file(Parallel parallel) {
         var replaced = new ArrayList<Register.Replacement>(changed.size());
         var removed = new ArrayList<RecordKey>();
         var added = new ArrayList<RegisterRecord>();
@@ -226,7 +227,7 @@ public final class WorkingState {
                 removed.add(cell.filed.record().key());
             }
         }
-        return register.update(tails, replaced, removed, added, parallel);
+        return register.write(tails, replaced, removed, added, parallel);
     }
 
     private static Account recordOf(WorkingAccount account, EntryTree tree) {
