@@ -56,6 +56,7 @@ public final class LocalAmendment {
     private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
     private static final Duration ROUND_TIME = Duration.ofSeconds(1);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
+    private static final Duration BETWEEN_TURNS = Duration.ofMillis(200);
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(3);
 
@@ -169,7 +170,11 @@ public final class LocalAmendment {
         var _ = draft.submitThrough(network.operator(), ANSWER_TIME);
         List<NodeHome> newcomers = roster.homesOf(Role.NEWCOMER);
         network.processes().onKeysMade(newcomers);
-        starter.accept(newcomers);
+        if (recovery == null) {
+            startInTurns(newcomers);
+        } else {
+            starter.accept(newcomers);
+        }
         Epoch present = pending.epoch();
         Terms next = draft.charter().terms();
         enlargeHeaps(
@@ -192,6 +197,29 @@ public final class LocalAmendment {
             reconnect();
         }
         discard(roster.strays());
+    }
+
+    private void startInTurns(List<NodeHome> newcomers) throws TimeoutException {
+        var turns = new StaggeredStart(newcomers.stream().map(NodeHome::seat).toList());
+        while (true) {
+            List<NodeId> due = turns.next(System.currentTimeMillis());
+            if (!due.isEmpty()) {
+                progress.accept("Starting the newcomers for " + due + ".");
+                starter.accept(newcomers.stream()
+                        .filter(home -> due.contains(home.seat()))
+                        .toList());
+            }
+            if (turns.hasStartedAll()) {
+                return;
+            }
+            if (System.currentTimeMillis() > deadlineMillis) {
+                throw new TimeoutException("the time ran out while the newcomers were starting");
+            }
+            LockSupport.parkNanos(BETWEEN_TURNS.toNanos());
+            network.statusOf(Role.NEWCOMER, turns.catchingUp()::contains, BETWEEN_TURNS).stream()
+                    .filter(report -> report.isWorking() || report.isStopped())
+                    .forEach(report -> turns.onCaughtUp(report.node()));
+        }
     }
 
     private void reconnect() {

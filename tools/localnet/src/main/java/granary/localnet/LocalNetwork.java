@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -375,9 +376,14 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Reports on the newcomers, or on the leavers. */
     public List<NodeReport> statusOf(Role guests) {
+        return statusOf(guests, _ -> true, GUEST_TIMEOUT);
+    }
+
+    List<NodeReport> statusOf(Role guests, Predicate<NodeId> wanted, Duration timeout) {
         var asked = new LinkedHashMap<Peer, PublicKey>();
         roster.guests(guests).forEach((seat, key) -> asked.put(new Guest(guests, seat), key));
-        return new LocalStatus(this, roster, processes).of(asked, GUEST_TIMEOUT);
+        asked.keySet().removeIf(guest -> !wanted.test((NodeId) guest.principal()));
+        return new LocalStatus(this, roster, processes).of(asked, timeout);
     }
 
     public List<NodeReport> status(Collection<NodeId> nodes, Duration timeout) {
