@@ -86,6 +86,10 @@ final class BenchNetwork implements AutoCloseable {
         return isFresh;
     }
 
+    NodeProgram program() {
+        return isFresh ? NodeProgram.TESTBED : network().nodeProgram();
+    }
+
     LocalNetwork network() {
         return Objects.requireNonNull(network);
     }
@@ -115,11 +119,11 @@ final class BenchNetwork implements AutoCloseable {
     }
 
     void start(List<NodeId> nodes) {
-        unlessClosed(() -> network().start(nodes, isFresh ? NodeProgram.TESTBED : NodeProgram.PRODUCTION));
+        unlessClosed(() -> network().start(nodes, program()));
     }
 
     void startIn(List<NodeHome> homes) {
-        unlessClosed(() -> network().startIn(homes, isFresh ? NodeProgram.TESTBED : NodeProgram.PRODUCTION));
+        unlessClosed(() -> network().startIn(homes, program()));
     }
 
     /** Beside the data, because links cannot cross file systems. */

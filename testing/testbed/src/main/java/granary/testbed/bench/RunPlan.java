@@ -1,6 +1,7 @@
 package granary.testbed.bench;
 
 import granary.localnet.NetworkPlan;
+import granary.localnet.NodeProgram;
 import granary.protocol.genesis.Capacity;
 import granary.runtime.SetupException;
 import granary.testbed.bench.fault.FaultFile;
@@ -50,11 +51,16 @@ record RunPlan(
                 && !onNodes.isEmpty()) {
             throw new SetupException("in a trial or a share, --faults can reach only members, and no node");
         }
-        if (!benchNetwork.isFresh()
+        if (benchNetwork.program() == NodeProgram.PRODUCTION
                 && (options.links().isPresent() || onNodes.stream().anyMatch(PlannedFault::needsSwitchboard))) {
             throw new SetupException(
                     "the nodes running in " + options.dir()
                             + " are production nodes, which cannot lie, isolate themselves or slow their links. Give another --dir");
+        }
+        if (!benchNetwork.isFresh()
+                && (options.links().isPresent()
+                        || onNodes.stream().anyMatch(fault -> fault.action() instanceof LinkFault))) {
+            throw new SetupException("only a fresh network's nodes can slow their links. Give another --dir");
         }
         if (!benchNetwork.isFresh() && options.lienTradesPerSecond() > 0) {
             throw new SetupException("--lien-trades needs a fresh network. Give another --dir");
