@@ -98,12 +98,14 @@ final class ReadyTally {
     }
 
     private Checked check(NodeId seat, List<Signed<Ready>> claimed) {
+        List<Signed<Ready>> known = bySeat.containsKey(seat) ? bySeat.get(seat).valid() : List.of();
         return new Checked(
                 claimed,
                 claimed.stream()
-                        .filter(signed -> verifier.charters()
-                                .ready(charter, seat, signed.statement(), signed.signature())
-                                .holds())
+                        .filter(signed -> known.contains(signed)
+                                || verifier.charters()
+                                        .ready(charter, seat, signed.statement(), signed.signature())
+                                        .holds())
                         .toList());
     }
 }
