@@ -10,7 +10,7 @@ Now members decide an opening block by rounds of Paxos, in which executors are t
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | What a report says | "This block is in my log, and extends all that I echoed." A stopped log goes on following orderers and peers, so nine can name one block | The tip, with the highest of nine as the base. An offline signer would need headers between the tips, and one liar could name a block and withhold its ancestors |
-| Forcing | Nine reports and nine echoes still. The base need only extend what each reporter knows to be confirmed | A handover without echoes. It would survive five executors' lost keys, but governance keys alone could then forge an epoch for every client |
+| Forcing | Nine reports and nine echoes still. The base need only be in five logs, and extend what each executor that answers says is confirmed ([B1020](bugs/B1020-forced-plan-outvotes-an-attester.md)) | A handover without echoes. It would survive five executors' lost keys, but governance keys alone could then forge an epoch for every client |
 | The finalization of the members' block | One with no voters, which counts only beside the handover | A new kind of vote. Every tally of ordering would have had to refuse it |
 | That block's time | The base's, plus 1 ms | The drafter's. A block that is dated ahead and adopted once would have to be repeated in every later round |
 | A round's number | The network's age in seconds | Asking executors for theirs. A liar could name the last number |

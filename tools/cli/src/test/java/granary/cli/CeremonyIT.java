@@ -244,7 +244,7 @@ class CeremonyIT {
     private void recover(String name, String draftOptions) {
         String stop = "~/" + name + "-stop.json";
         String plan = "~/" + name + "-plan.json";
-        String stopping = "recovery stop %s --dir ~/mill --out %s".formatted(stop, plan);
+        String stopping = "recovery stop %s --dir ~/mill --without execution:1 --out %s".formatted(stop, plan);
         String enacting = "recovery enact %s --dir ~/silo".formatted(plan);
         agree(stop, granary("recovery draft --dir ~/mill --out " + stop + draftOptions), stopping);
         granary("recovery enact --dir ~/mill " + stop, ExitCode.BAD_INPUT);

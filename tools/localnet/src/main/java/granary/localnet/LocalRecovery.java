@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Terms;
 import granary.protocol.recovery.RecoveryPlan;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
 
 /** Takes every member's steps of a recovery on a local network. */
@@ -22,7 +23,7 @@ public record LocalRecovery(boolean mayForce) {
 
     void decide(LocalNetwork network, AmendmentDraft charter, RecoverySteps steps) throws TimeoutException {
         RecoveryDraft stop = signed(network, RecoveryDraft.of(charter, System.currentTimeMillis()));
-        RecoveryPlan plan = steps.stop(stop, mayForce).orElse(null);
+        RecoveryPlan plan = steps.stop(stop, mayForce, Set.of()).orElse(null);
         if (plan != null) {
             steps.progress()
                     .accept("The ledger goes on from block %,d%s."

@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 public final class RecoveryPlanner {
     private static final Comparator<Reported> BY_ADOPTION = Comparator.comparingInt(RecoveryPlanner::roundOf);
 
+    private static final Comparator<List<Reported>> HIGHEST_FIRST =
+            Comparator.comparingLong(group -> -baseOf(group.getFirst()).height());
+
     private final Verifier verifier;
     private final Amendment amendment;
     private final int round;
@@ -67,10 +70,11 @@ public final class RecoveryPlanner {
                 .toList();
     }
 
-    /** What to ask this executor about next: the end of its log, each block on which another's ends, and the steps of the search. */
+    /** What to ask this executor about next: its highest and lowest blocks, those of every other log, and the steps of the search. */
     public List<Long> heightsToAsk(NodeId executor) {
         Stream<Long> wanted = Stream.concat(
-                        answers.values().stream().map(NavigableMap::lastKey), searchedHeights().stream())
+                        answers.values().stream().flatMap(own -> Stream.of(0L, own.firstKey(), own.lastKey())),
+                        searchedHeights().stream())
                 .distinct()
                 .filter(height -> !probes.getOrDefault(height, Map.of()).containsKey(executor));
         return Stream.concat(Stream.of(Long.MAX_VALUE), wanted).toList();
@@ -95,8 +99,12 @@ public final class RecoveryPlanner {
     public Optional<RecoveryPlan> plan(boolean mayForce) {
         boolean searchHasEnded = searchedHeights().stream()
                 .allMatch(height -> answersAbout(height).size() >= reportsNeeded);
-        return planFrom(answer -> answer.report().statement().whole())
-                .or(() -> planFrom(_ -> mayForce && searchHasEnded));
+        Predicate<Reported> isWhole = answer -> answer.report().statement().whole();
+        Stream<List<Reported>> agreeing = groups(allAnswers().filter(isWhole)).sorted(HIGHEST_FIRST);
+        return firstSound(Stream.concat(repeating(isWhole), agreeing))
+                .or(() -> mayForce && searchHasEnded
+                        ? firstSound(Stream.concat(repeating(_ -> true), keepingEveryClaim()))
+                        : Optional.empty());
     }
 
     /** Says what a plan that is not forced still lacks. */
@@ -117,6 +125,20 @@ public final class RecoveryPlanner {
                     .formatted(distinctNonces().size(), noncesNeeded, silent);
         }
         return "no %d executors with intact logs have echoed only blocks of one branch".formatted(reportsNeeded);
+    }
+
+    /** Says which block each executor refuses to go below. No forced plan gives up any of them. */
+    public String claims() {
+        return groups(answers.values().stream().map(own -> own.firstEntry().getValue()))
+                .map(group -> "%s: block %d (%s)"
+                        .formatted(
+                                group.stream()
+                                        .map(answer ->
+                                                NodeId.execution(answer.report().signer()))
+                                        .toList(),
+                                baseOf(group.getFirst()).height(),
+                                baseOf(group.getFirst()).digest()))
+                .collect(Collectors.joining("; "));
     }
 
     /**
@@ -158,18 +180,57 @@ public final class RecoveryPlanner {
         return probes.getOrDefault(height, Map.of()).values();
     }
 
-    private Optional<RecoveryPlan> planFrom(Predicate<Reported> counts) {
+    private Stream<Reported> allAnswers() {
+        return answers.values().stream().flatMap(own -> own.values().stream());
+    }
+
+    private Stream<List<Reported>> repeating(Predicate<Reported> counts) {
         List<Reported> latest = answers.values().stream()
                 .flatMap(own -> own.values().stream().filter(counts).max(BY_ADOPTION).stream())
                 .toList();
-        Stream<List<Reported>> repeating =
-                Stream.of(latest).filter(all -> all.stream().anyMatch(answer -> roundOf(answer) > 0));
-        Stream<List<Reported>> agreeing = groups(answers.values().stream()
-                        .flatMap(own -> own.values().stream())
-                        .filter(counts))
-                .sorted(Comparator.comparingLong(
-                        group -> -baseOf(group.getFirst()).height()));
-        return Stream.concat(repeating, agreeing)
+        return Stream.of(latest).filter(all -> all.stream().anyMatch(answer -> roundOf(answer) > 0));
+    }
+
+    /**
+     * A single honest executor may know that a block is saved, so a forced base must suit all that have answered. A base that n − f logs
+     * hold comes before a higher one, and logs that are merely behind are waited for.
+     */
+    private Stream<List<Reported>> keepingEveryClaim() {
+        boolean isSplit = groups(allAnswers()).count()
+                > allAnswers().map(answer -> baseOf(answer).height()).distinct().count();
+        return groups(allAnswers())
+                .filter(group -> isSplit || group.size() >= reportsNeeded)
+                .sorted(Comparator.<List<Reported>, Boolean>comparing(group -> group.size() < reportsNeeded)
+                        .thenComparing(HIGHEST_FIRST))
+                .map(this::answersKeptBy)
+                .filter(kept -> kept.size() == answers.size());
+    }
+
+    /** Takes the answers that name one base. Returns one from each executor whose confirmed blocks it keeps, the highest first. */
+    private List<Reported> answersKeptBy(List<Reported> naming) {
+        return answers.values().stream()
+                .flatMap(own -> own.headMap(baseOf(naming.getFirst()).height(), true).descendingMap().values().stream()
+                        .filter(answer -> isCoveredBy(naming, baseOf(answer)))
+                        .limit(1))
+                .sorted(Comparator.comparingLong(answer -> -baseOf(answer).height()))
+                .toList();
+    }
+
+    /** Whether an honest one of those reporters has the block, or has confirmed a higher one. All confirmed blocks lie on one chain. */
+    private boolean isCoveredBy(List<Reported> naming, BlockHeader block) {
+        return naming.stream()
+                        .map(answer -> NodeId.execution(answer.report().signer()))
+                        .map(executor ->
+                                probes.getOrDefault(block.height(), Map.of()).get(executor))
+                        .filter(answer -> answer != null
+                                && (baseOf(answer).equals(block)
+                                        || baseOf(answer).height() > block.height()))
+                        .count()
+                > verifier.epoch().execution().faults();
+    }
+
+    private Optional<RecoveryPlan> firstSound(Stream<List<Reported>> candidates) {
+        return candidates
                 .filter(group -> group.size() >= reportsNeeded)
                 .map(this::planOf)
                 .filter(plan -> verifier.recoveries().flawIn(plan).isEmpty())

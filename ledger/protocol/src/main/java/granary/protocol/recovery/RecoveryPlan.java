@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * The opening block that one round of a recovery proposes, with all that shows it to be safe.
  *
+ * @param reports the first names the base. Those of a forced plan may name lower blocks
  * @param earlier the members' signatures on that block in the highest round that the reports name, if they name any
  */
 public record RecoveryPlan(Adoption adoption, List<Signed<LogReport>> reports, CommitteeSignatures earlier)
@@ -27,7 +28,11 @@ public record RecoveryPlan(Adoption adoption, List<Signed<LogReport>> reports, C
 
     /** Whether the reports fall short of proving that nothing saved is lost, however f executors lie. */
     public boolean isForced() {
-        return !reports.stream().allMatch(report -> report.statement().whole());
+        List<LogReport> said = reports.stream().map(Signed::statement).toList();
+        boolean repeats = said.stream().anyMatch(report -> report.adoptedRound() > 0);
+        return !said.stream()
+                .allMatch(report -> report.whole()
+                        && (repeats || report.base().equals(said.getFirst().base())));
     }
 
     public RecoveryPlan signedBy(Epoch present, int member, Signer governanceKey) {

@@ -91,10 +91,16 @@ public final class RecoveryVerifier {
                 : Optional.of("its block is not the one that members adopted in round " + earlier.round());
     }
 
+    /** Unless all reports name the base, the plan is forced. Even then an honest log must hold it. */
     private Optional<String> flawInBase(Block block, List<LogReport> reports) {
         BlockHeader base = reports.getFirst().base();
-        if (!reports.stream().allMatch(report -> report.base().equals(base))) {
-            return Optional.of("the reports name different blocks");
+        long naming =
+                reports.stream().filter(report -> report.base().equals(base)).count();
+        long below = reports.stream()
+                .filter(report -> report.base().height() < base.height())
+                .count();
+        if (naming <= epoch.execution().faults() || naming + below < reports.size()) {
+            return Optional.of("too few of the reports name the highest block");
         }
         if (block.header().equals(base)) {
             return Optional.empty();

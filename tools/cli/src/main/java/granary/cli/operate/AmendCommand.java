@@ -105,7 +105,7 @@ public final class AmendCommand extends BaseCommand implements Callable<Integer>
     @Option(
             names = "--force",
             description =
-                    "With --recover: if the executors' logs are split or lost, go on from the last block that enough of them share.")
+                    "With --recover: if the executors' logs are split or lost, go on from a block that keeps all that any of them says is confirmed.")
     boolean force;
 
     @Option(

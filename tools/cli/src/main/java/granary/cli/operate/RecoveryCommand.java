@@ -16,6 +16,7 @@ import granary.member.charter.SignedPlans;
 import granary.member.charter.TermsChange;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.verify.Verifier;
 import granary.runtime.DirectorySource;
@@ -24,14 +25,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -242,8 +246,15 @@ public final class RecoveryCommand extends BaseCommand {
         @Option(
                 names = "--force",
                 description =
-                        "If the executors' logs are split or lost, plan to go on from the last block that enough of them share.")
+                        "If the executors' logs are split or lost, plan to go on from a block that keeps all that any of them says is confirmed.")
         boolean force;
+
+        @Option(
+                names = "--without",
+                paramLabel = "execution:INDEX",
+                split = ",",
+                description = "Do not ask these executors, because the members' receipts show that they lie.")
+        List<String> without = new ArrayList<>();
 
         @Override
         int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException {
@@ -251,11 +262,15 @@ public final class RecoveryCommand extends BaseCommand {
                 throw new SetupException("that is a plan already. Give it to: granary recovery enact");
             }
             requireNew(out);
+            Set<NodeId> ignored = without.stream().map(NodeId::parse).collect(Collectors.toSet());
+            if (!draft.epoch().execution().nodes().containsAll(ignored)) {
+                throw new SetupException("--without takes only executors of this epoch");
+            }
             if (!draft.charter().addresses().isEmpty()) {
                 var _ = draft.charter().submitThrough(ledger.operator(), ANSWER_TIME);
                 common.progress("The newcomers' owners can now run 'node join', and start them.");
             }
-            return steps.stop(draft, force)
+            return steps.stop(draft, force, ignored)
                     .map(plan -> passOn(common, draft.with(plan), out))
                     .orElseGet(() -> refused(common, "epoch " + draft.epoch().number() + " has ended already"));
         }

@@ -178,7 +178,7 @@ public record RecoveryDraft(
                             plan.reports().size()));
             lines.add(
                     plan.isForced()
-                            ? "WARNING: it is FORCED. None of them knows of a saved transfer above that block, but their reports do not prove that there is none. Compare your own receipts."
+                            ? "WARNING: it is FORCED. Their reports do not prove that no saved transfer is lost. Compare your own receipts."
                             : "Their reports prove that no saved transfer is lost.");
             amendment = block.amendment().orElseThrow();
             if (block.nonces().isEmpty() || !amendment.equals(charter.amendment())) {

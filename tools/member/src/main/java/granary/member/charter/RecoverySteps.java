@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -25,7 +26,8 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     /** Stops the executors, and makes a plan from the nodes' answers. Returns nothing if the epoch has ended without it. */
-    public Optional<RecoveryPlan> stop(RecoveryDraft draft, boolean mayForce) throws TimeoutException {
+    public Optional<RecoveryPlan> stop(RecoveryDraft draft, boolean mayForce, Set<NodeId> ignored)
+            throws TimeoutException {
         var planner = new RecoveryPlanner(
                 draft.charter().verifier(),
                 draft.charter().amendment(),
@@ -33,7 +35,7 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
         Instant patienceEnds = Instant.now().plus(PATIENCE);
         String told = "";
         while (!hasEnded(draft)) {
-            poll(draft, planner);
+            poll(draft, planner, ignored);
             boolean hasWaited =
                     Instant.now().isAfter(patienceEnds) || Instant.now().isAfter(deadline);
             Optional<RecoveryPlan> plan = hasWaited ? planner.plan(mayForce) : Optional.empty();
@@ -43,7 +45,10 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
             String lack = planner.lack()
                     + (planner.plan(true).isPresent()
                             ? ". If no further executor can be started, only --force can go on"
-                            : "");
+                            : mayForce
+                                    ? ". A forced plan must keep what each executor says is confirmed. "
+                                            + planner.claims()
+                                    : "");
             if (hasWaited && !lack.equals(told)) {
                 told = lack;
                 progress.accept("No plan yet: " + lack + ".");
@@ -76,8 +81,9 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
         }
     }
 
-    private void poll(RecoveryDraft draft, RecoveryPlanner planner) {
+    private void poll(RecoveryDraft draft, RecoveryPlanner planner, Set<NodeId> ignored) {
         Stream<CompletableFuture<Runnable>> reports = draft.epoch().execution().nodes().stream()
+                .filter(node -> !ignored.contains(node))
                 .flatMap(node -> planner.heightsToAsk(node).stream()
                         .map(height -> operator.report(node, draft.stop(), height, ANSWER_TIME)
                                 .thenApply(answer -> () -> planner.onReported(node, height, answer))));

@@ -10,6 +10,7 @@ import granary.protocol.chain.Reservations;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
@@ -19,6 +20,7 @@ import granary.protocol.message.OperatorMessage.Reported;
 import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.wire.LinkRule;
+import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNetwork;
@@ -107,6 +109,41 @@ class StoppedExecutorsTest {
         assertThat(recovery.carryOut(false).height()).isGreaterThan(savedHeight);
         ledger.save(ledger.transfer(3, 1, 1));
         assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 13);
+    }
+
+    /** The liar echoes the first branch to one executor alone, and reports the second. See journal/bugs/B1020. */
+    @Test
+    void aForcedPlanKeepsWhatASingleExecutorHasConfirmed() {
+        List<SimNode> executors = ledger.execution();
+        SimNode liar = executors.get(0);
+        SimNode attester = executors.get(3);
+        ForkingOrdering ordering = ledger.takeOverOrdering(ForkingOrdering.Growth.LAWFUL);
+        ForkingOrdering.Branch first = ordering.branches().getFirst();
+        long sharedHeight = first.tip().height();
+        ForkingOrdering.Branch second = ordering.fork(first, sharedHeight, new ForkingOrdering.Growth(_ -> true, 2, 0));
+        executors.subList(0, 2).forEach(executor -> ordering.show(executor.id(), second));
+        liar.markFaulty();
+        SimNetwork.Rule apart = world.links()
+                .drop(sent -> sent.from().isIn(Layer.EXECUTION)
+                        && sent.to().isIn(Layer.EXECUTION)
+                        && sent.carries(ChainMessage.class));
+        world.runFor(3000);
+        BlockHeader attested = first.tip();
+        liar.send(attester.id(), new ExecutionMessage.Echoed(attested));
+        world.runUntil(() -> attester.height() == attested.height());
+        apart.lift();
+        var recovery = new SimRecovery(
+                world,
+                1,
+                ledger.replacing(world.epoch().ordering().nodes()).begin().signed());
+
+        RecoveryPlan plan = recovery.gather(true).orElseThrow();
+
+        assertThat(executors.get(2).height()).isEqualTo(sharedHeight);
+        assertThat(plan.isForced()).isTrue();
+        recovery.enact(plan);
+        ledger.save(ledger.transfer(2, 1, 7));
+        assertThat(ledger.checkers().chain().header(attested.height())).isEqualTo(attested);
     }
 
     private List<ChainMessage.Tip> tips() {
