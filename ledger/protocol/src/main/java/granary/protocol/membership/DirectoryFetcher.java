@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,6 +49,15 @@ final class DirectoryFetcher {
     /** The least time between two moves of one node, so that it cannot keep everybody syncing their directories. */
     private static final long MOVE_GAP_MILLIS = 10_000;
 
+    /**
+     * News that begins no epoch is fetched in turns, with about this many nodes in each. The first sight of an amendment costs a node some
+     * tenths of a second, and the ledger would stall if all took them together.
+     */
+    private static final int NODES_PER_TURN = 16;
+
+    /** How long a turn to fetch such news lasts. */
+    private static final long TURN_MILLIS = 1000;
+
     private final Host host;
     private final boolean isClient;
     private final Supplier<Directory> newest;
@@ -60,6 +70,10 @@ final class DirectoryFetcher {
     private final Set<Peer> asked = new HashSet<>();
     private final Map<Peer, Long> pausedUntilMillis = new HashMap<>();
     private final Map<PublicKey, Long> settledUntilMillis = new HashMap<>();
+
+    /** When it may fetch the news of its own epoch that it has heard of. */
+    private long turnMillis = Long.MAX_VALUE;
+
     private boolean inRound;
     private int askedInRound;
 
@@ -172,10 +186,21 @@ final class DirectoryFetcher {
             host.clock().after(ROUND_MILLIS, this::endRound);
         }
         long nowMillis = host.clock().steadyMillis();
+        Directory own = newest.get();
+        if (byPayer.isEmpty()) {
+            turnMillis = Long.MAX_VALUE;
+        } else if (turnMillis == Long.MAX_VALUE) {
+            int turns = own.nodes().size() / NODES_PER_TURN;
+            turnMillis = nowMillis + (turns > 1 ? TURN_MILLIS * host.random().nextInt(1, turns + 1) : 0);
+        }
         pausedUntilMillis.values().removeIf(until -> until <= nowMillis);
         byPayer.keySet().removeIf(pausedUntilMillis::containsKey);
         var candidates = new ArrayList<>(byPayer.values());
-        Directory own = newest.get();
+        if (nowMillis < turnMillis) {
+            candidates.removeIf(
+                    peer -> Objects.requireNonNull(notices.get(peer)).epoch()
+                            == own.epoch().number());
+        }
         for (; askedInRound < ASKED_PER_ROUND && !candidates.isEmpty(); askedInRound++) {
             Peer peer = candidates.remove(host.random().nextInt(candidates.size()));
             asked.add(peer);

@@ -41,6 +41,9 @@ public final class NodeMembership extends MembershipMachine {
     /** How often a node looks whether it is ready, complete or retired, while a change is under way. */
     private static final long REVIEW_MILLIS = 100;
 
+    /** How often it looks on a crowded machine, where looking took an eighth of a holder's main thread. */
+    private static final long CROWDED_REVIEW_MILLIS = 500;
+
     private final Disk disk;
     private final AmendmentPool amendments;
     private final RecoveryGate recoveries;
@@ -236,7 +239,8 @@ public final class NodeMembership extends MembershipMachine {
         relieved |= role() == Role.LEAVER && successorsAreComplete();
         reviewReadiness();
         publish();
-        boolean isEnactable = enactable(host.clock().wallMillis()).isPresent();
+        boolean isEnactable = identity.self().layer() == Layer.ORDERING
+                && enactable(host.clock().wallMillis()).isPresent();
         if (isEnactable && !wasEnactable) {
             layer.onEnactable();
         }
@@ -246,7 +250,7 @@ public final class NodeMembership extends MembershipMachine {
                         || role() == Role.LEAVER
                         || directory().amendment().isPresent())) {
             reviewDue = true;
-            host.clock().after(REVIEW_MILLIS, () -> {
+            host.clock().after(host.workers().isCrowded() ? CROWDED_REVIEW_MILLIS : REVIEW_MILLIS, () -> {
                 reviewDue = false;
                 review();
             });

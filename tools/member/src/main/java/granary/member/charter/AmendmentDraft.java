@@ -11,6 +11,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.verify.Verifier;
@@ -18,11 +19,13 @@ import granary.runtime.OperatorClient;
 import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The file that members pass round: an amendment, the addresses of its newcomers, and the handovers that lead to the epoch which it
@@ -31,6 +34,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * @param verifier of the epoch that the amendment would end
  */
 public record AmendmentDraft(Verifier verifier, Amendment amendment, List<SignedAddress> addresses) {
+    /** Nodes are given an amendment one after another, so that they do not all pause to check it together. */
+    private static final Duration BETWEEN_NODES = Duration.ofMillis(60);
 
     /** @param amendment all of it in the layout of a directory, in hexadecimal */
     record Document(String amendment) {}
@@ -141,12 +146,16 @@ public record AmendmentDraft(Verifier verifier, Amendment amendment, List<Signed
     /** Submits it to every node, and returns the answers that came in time. An empty one means that it is pending at that node. */
     public List<Optional<AmendmentRefusal>> submitThrough(OperatorClient operator, Duration timeout) {
         var answers = new ConcurrentLinkedQueue<Optional<AmendmentRefusal>>();
-        operator.directory().epoch().terms().seated().stream()
-                .map(node -> operator.submit(node, amendment, addresses, timeout)
-                        .thenAccept(answers::add)
-                        .exceptionally(_ -> null))
-                .toList()
-                .forEach(CompletableFuture::join);
+        var asked = new ArrayList<CompletableFuture<Void>>();
+        for (NodeId node : operator.directory().epoch().terms().seated()) {
+            if (!asked.isEmpty()) {
+                LockSupport.parkNanos(BETWEEN_NODES.toNanos());
+            }
+            asked.add(operator.submit(node, amendment, addresses, timeout)
+                    .thenAccept(answers::add)
+                    .exceptionally(_ -> null));
+        }
+        asked.forEach(CompletableFuture::join);
         return List.copyOf(answers);
     }
 }
