@@ -17,6 +17,7 @@ import granary.protocol.recovery.Stop;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** One round of a recovery in a simulated world. A test calls {@link #carryOut}, or takes the members' steps one by one. */
 public final class SimRecovery {
@@ -45,7 +46,8 @@ public final class SimRecovery {
         stop = new Stop(unsigned.opening(), round, agreed(unsigned.statement()));
         var answers = new RecoveryPlanner(world.verifier(), amendment, round);
         planner = answers;
-        member = world.scriptedClient(round % epoch.members().size())
+        int[] members = governors().toArray();
+        member = world.scriptedClient(members[round % members.length], world.directory())
                 .on(
                         Reported.class,
                         (node, answer) -> answers.onReported((NodeId) node.principal(), answer.request(), answer))
@@ -111,11 +113,17 @@ public final class SimRecovery {
         return world.epoch().number() > epoch.number();
     }
 
+    private IntStream governors() {
+        return IntStream.range(0, epoch.members().size())
+                .filter(index -> epoch.members().get(index).governs());
+    }
+
     private CommitteeSignatures agreed(Signable statement) {
         var byMember = new TreeMap<Integer, Signature>();
-        for (int index = 0; index < Amendment.signaturesNeeded(epoch); index++) {
-            byMember.put(index, world.keys().memberSigner(index).sign(epoch.bytesToSign(statement)));
-        }
+        governors()
+                .limit(Amendment.signaturesNeeded(epoch))
+                .forEach(index -> byMember.put(
+                        index, world.keys().memberSigner(index, epoch).sign(epoch.bytesToSign(statement))));
         return CommitteeSignatures.of(byMember);
     }
 }

@@ -163,8 +163,12 @@ public final class SimWorld {
     }
 
     public ScriptedMachine scriptedClient(int member) {
+        return scriptedClient(member, founding);
+    }
+
+    ScriptedMachine scriptedClient(int member, Directory given) {
         var scripted = new ScriptedMachine();
-        SimClient<ScriptedMachine> client = startClient(member, scripted::livingIn);
+        SimClient<ScriptedMachine> client = startClient(member, given, scripted::livingIn);
         client.markFaulty();
         return scripted.seatedIn(client);
     }
