@@ -10,7 +10,22 @@ import static granary.protocol.state.Outcome.WRONG_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.keys.KeyLogGrowth;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Handover;
+import granary.protocol.chain.OpeningEcho;
+import granary.protocol.chain.Reservations;
+import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.Charter;
 import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -22,9 +37,14 @@ import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
+import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.TestGenesis;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ClaimRulesTest {
@@ -148,6 +168,58 @@ class ClaimRulesTest {
                         new RecordKey.OfKeyLog(0, KeyLog.FILES),
                         new RecordKey.OfKeyLog(0, KeyLog.RUNS),
                         new RecordKey.OfKeyLog(1, KeyLog.RUNS));
+    }
+
+    /** See journal/bugs/B1021. */
+    @Test
+    void theFirstBlockAfterARestartIsJudgedByItsOwnEpochsKeys() {
+        var keys = new TestGenesis(NetworkSize.SMALL);
+        long startMillis = keys.genesis().createdMillis();
+        BlockHeader first = Fixture.after(BlockHeader.first(keys.genesis()), startMillis + 1);
+        Ledger old = Ledger.open(keys.genesis(), keys.accounts(), 1);
+        var restored = new Ledger(rekeyedAfter(first, keys), old.head(), old.register(), old.window(), old.keys());
+        var random = new SplittableRandom(1);
+        List<Transaction> byOldAndNewKey = Stream.of(
+                        keys.memberSigner(0).publicKey(), keys.laterSigner(0, 1).publicKey())
+                .map(key -> new Claim(
+                        0,
+                        KeyLog.RUNS,
+                        key,
+                        startMillis,
+                        List.of(new PaymentKey(0, 1)),
+                        new Fingerprint(7, 8),
+                        Bytes.EMPTY))
+                .map(claim -> with(keys.transfer(TransactionId.at(startMillis, random), 0, 1, 1), claim))
+                .toList();
+
+        ExecutedBlock block = restored.apply(first, byOldAndNewKey);
+
+        assertThat(Fixture.resultsOf(block)).extracting(Result::outcome).containsExactly(SETTLED, NOT_CLAIMANT);
+    }
+
+    private static Epoch rekeyedAfter(BlockHeader last, TestGenesis keys) {
+        Genesis genesis = keys.genesis();
+        var member = new Member(
+                genesis.members().getFirst().name(), keys.laterSigner(0, 1).publicKey());
+        var amendment = Amendment.unsigned(new Charter(
+                genesis.network(),
+                1,
+                last.parent(),
+                Long.MAX_VALUE,
+                genesis.terms().withMember(0, member)));
+        for (int index = 0; index < genesis.members().size(); index++) {
+            amendment = amendment.signedBy(genesis, index, keys.memberSigner(index));
+        }
+        Block opening = Block.openingAfter(last, last.timeMillis() + 1, amendment, Reservations.FULL);
+        Vote vote = Vote.toFinalize(last.view() + 1, opening.digest());
+        CommitteeSignatures echoes = CommitteeSignatures.NONE;
+        for (NodeId node : genesis.execution().nodes()) {
+            echoes = echoes.with(
+                    node.index(),
+                    keys.identity(node).signer().sign(genesis.bytesToSign(OpeningEcho.of(opening.header()))));
+        }
+        var handover = new Handover(opening, new VoteCertificate(vote, keys.quorum(Layer.ORDERING, vote)), echoes);
+        return keys.verifier().after(List.of(handover)).orThrow().value().epoch();
     }
 
     private List<Long> usedKeys() {

@@ -31,7 +31,6 @@ public final class ClaimRules {
 
     private final BlockHeader header;
     private final WorkingState state;
-    private final Epoch epoch;
     private final KeyWindow window;
     private final SortedMap<Integer, Appended> appendedByLog = new TreeMap<>();
 
@@ -39,7 +38,6 @@ public final class ClaimRules {
         this.header = header;
         this.state = state;
         this.window = window;
-        epoch = state.epoch();
         window.forgetAt(header.timeMillis());
     }
 
@@ -58,7 +56,8 @@ public final class ClaimRules {
      * one would vouch for this very block.
      */
     public boolean mayRun(Claim claim) {
-        return claim.sinceMillis() >= header.timeMillis() - epoch.timing().idWindowMillis()
+        return claim.sinceMillis()
+                        >= header.timeMillis() - state.epoch().timing().idWindowMillis()
                 && claim.sinceMillis() < header.timeMillis();
     }
 
@@ -67,6 +66,7 @@ public final class ClaimRules {
      * is the final answer for that key.
      */
     public Outcome run(VerifiedTransaction transaction, Claim claim, int position, Supplier<Outcome> operations) {
+        Epoch epoch = state.epoch();
         if (!epoch.hasClientKey(claim.member())
                 || !claim.memberKey().equals(epoch.members().get(claim.member()).clientKey())) {
             return Outcome.NOT_CLAIMANT;
