@@ -7,28 +7,24 @@ import granary.execution.ledger.history.PackedResults;
 import granary.execution.ledger.register.LeafPatches;
 import granary.execution.ledger.register.Register;
 import granary.protocol.chain.VoteCertificate;
-import granary.protocol.codec.Bytes;
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an incremental checkpoint every few seconds of work. Its cost follows that work, not the number of accounts:
- * it stores each block's patches, and half as many bytes again of whole leaves from a sweep that goes round the
+ * it stores one patch for each changed leaf, and half as many bytes again of whole leaves from a sweep that goes round the
  * register. Each time the sweep comes round, everything from before its start is deleted.
  */
 public final class Checkpointer {
     /** The least that a checkpoint copies of whole leaves. */
     private static final int LEAST_SWEPT_BYTES = 16 << 10;
     /** The size of one stored list of patches. */
-    private static final int DELTA_BYTES = 1 << 20;
+    static final int DELTA_BYTES = 1 << 20;
 
     /** How many checkpoints' worth of work may pile up behind one that is being written. */
     private static final int MOST_OVERDUE = 4;
@@ -62,6 +58,9 @@ public final class Checkpointer {
 
     /** The period is randomized, or all executors would load their disks, and be late, at the same moments. */
     private int duePercent;
+
+    /** What merging left of the last checkpoint's patches. The sweep is copied before this one's are merged. */
+    private long mergedPercent = 100;
 
     private boolean writing;
     private boolean closed;
@@ -124,8 +123,14 @@ public final class Checkpointer {
         writing = true;
         duePercent = host.random().nextInt(100, 150);
         var writes = new Writes();
-        Map<Bytes, List<LeafPatches>> newDeltas = patches.isEmpty() ? Map.of() : takeDeltas(writes);
-        var checkpoint = new Checkpoint(ledger.head(), finalization, deltas);
+        List<LeafPatches> changes = List.copyOf(patches);
+        List<LeafPatches> swept = changes.isEmpty() ? List.of() : sweep();
+        long unmergedBytes = patchBytes;
+        patches.clear();
+        patchBytes = 0;
+        LedgerHead head = ledger.head();
+        VoteCertificate itsFinalization = finalization;
+        CheckpointDeltas before = deltas;
         List<PackedResults> results = List.copyOf(unindexed);
         unindexed.clear();
         unindexedResults = 0;
@@ -134,12 +139,19 @@ public final class Checkpointer {
                 .run(
                         () -> {
                             index.put(writes, results);
-                            var encoded = new ArrayDeque<Writes>();
-                            newDeltas.forEach((key, delta) ->
-                                    encoded.add(new Writes().put(key.array(), CheckpointDeltas.encode(delta))));
-                            return encoded;
+                            return DeltaWrites.after(
+                                    before, changes, swept, head.state().records());
                         },
-                        encoded -> writeAhead(encoded, () -> afterEntries.accept(() -> commit(checkpoint, writes))));
+                        added -> {
+                            deltas = added.deltas();
+                            mergedPercent =
+                                    unmergedBytes == 0 ? mergedPercent : 100 * added.mergedBytes() / unmergedBytes;
+                            if (deltas.first() > before.first()) {
+                                writes.deleteRange(before.key(before.first()), before.key(deltas.first()));
+                            }
+                            var checkpoint = new Checkpoint(head, itsFinalization, deltas);
+                            writeAhead(added.writes(), () -> afterEntries.accept(() -> commit(checkpoint, writes)));
+                        });
     }
 
     /**
@@ -160,35 +172,18 @@ public final class Checkpointer {
         }
     }
 
-    /** Takes the waiting patches and the sweep's next leaves, by their keys on disk, and deletes what they replace. */
-    private Map<Bytes, List<LeafPatches>> takeDeltas(Writes writes) {
+    /** Copies the sweep's next leaves. */
+    private List<LeafPatches> sweep() {
+        var swept = new ArrayList<LeafPatches>();
         int cursor = deltas.sweepCursor();
         Register register = ledger.register();
-        for (long left = Math.max(LEAST_SWEPT_BYTES, patchBytes / 2); left > 0 && cursor < register.size(); ) {
-            LeafPatches swept = register.copyFrom(cursor, (int) Math.min(left, DELTA_BYTES));
-            patches.add(swept);
-            cursor += swept.count();
-            left -= swept.bytes();
+        for (long left = Math.max(LEAST_SWEPT_BYTES, patchBytes * mergedPercent / 200);
+                left > 0 && cursor < register.size(); ) {
+            swept.add(register.copyFrom(cursor, (int) Math.min(left, DELTA_BYTES)));
+            cursor += swept.getLast().count();
+            left -= swept.getLast().bytes();
         }
-        var byKey = new LinkedHashMap<Bytes, List<LeafPatches>>();
-        int bytes = DELTA_BYTES;
-        for (LeafPatches next : patches) {
-            if (bytes >= DELTA_BYTES) {
-                byKey.put(Bytes.wrap(deltas.key(deltas.next() + byKey.size())), new ArrayList<>());
-                bytes = 0;
-            }
-            byKey.lastEntry().getValue().add(next);
-            bytes += next.bytes();
-        }
-        patches.clear();
-        patchBytes = 0;
-        long next = deltas.next() + byKey.size();
-        CheckpointDeltas after = cursor >= register.size() ? deltas.sweepEnded(next) : deltas.sweptTo(cursor, next);
-        if (after.first() > deltas.first()) {
-            writes.deleteRange(deltas.key(deltas.first()), deltas.key(after.first()));
-        }
-        deltas = after;
-        return byKey;
+        return swept;
     }
 
     /** Ids leave memory only now that the index has them, so that every id can always be found in one or the other. */

@@ -139,6 +139,31 @@ class RegisterTest {
                 .isEqualTo(register.root());
     }
 
+    @Test
+    void mergedPatchesRebuildItAsTheBlocksOwnDo() {
+        LeafStore fromGenesis = Register.openingLeaves(fixture.genesis, fixture.opening);
+        var fromSweep = new LeafStore();
+        change(0, 0, 3000);
+        for (int cursor = 0, done = 0; cursor < register.size(); done = changes.size()) {
+            for (int block = 0; block < 10; block++) {
+                change(1700, random.nextInt(200), random.nextInt(200));
+            }
+            List<LeafPatches> merged = PatchMerger.merge(
+                    changes.stream().skip(done).map(RegisterChange::redo).toList(), register.size());
+            merged.forEach(fromGenesis::apply);
+            merged.forEach(fromSweep::apply);
+            LeafPatches swept = register.copyFrom(cursor, 100_000);
+            fromSweep.apply(swept);
+            cursor += swept.count();
+            assertThat(merged).hasSizeGreaterThan(1);
+            assertThat(merged.stream().mapToInt(LeafPatches::count).sum()).isLessThan(5000);
+        }
+        assertThat(new Register(fromGenesis, register.size(), new KeyedHash(2)).root())
+                .isEqualTo(register.root());
+        assertThat(new Register(fromSweep, register.size(), new KeyedHash(2)).root())
+                .isEqualTo(register.root());
+    }
+
     private void change(int replacements, int removals, int additions) {
         earlier.add(plainLeaves());
         var untouched = new ArrayList<>(slots);
