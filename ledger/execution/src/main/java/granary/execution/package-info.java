@@ -9,7 +9,7 @@
  *       executors. A block is confirmed once n − f have echoed it, or it has a seal.
  *   <li>{@code supply} takes each batch that the log names from storage. Batches are fetched and checked in parallel,
  *       often while they are still being ordered.
- *   <li>{@code ledger} applies each block's transactions in order, on one thread, and gives results and a state root.
+ *   <li>{@code ledger} applies each block's transactions in order, in one task, and gives results and a state root.
  *       That happens while the echoes travel. The steps below wait until the block is confirmed.
  *   <li>{@code attest} signs every height and broadcasts the signature. Matching signatures from more than a third,
  *       with the block's finalization, make a seal.
