@@ -145,14 +145,14 @@ class RegisterTest {
         var fromSweep = new LeafStore();
         change(0, 0, 3000);
         for (int cursor = 0, done = 0; cursor < register.size(); done = changes.size()) {
-            for (int block = 0; block < 10; block++) {
+            for (int block = 0; block < 16; block++) {
                 change(1700, random.nextInt(200), random.nextInt(200));
             }
             List<LeafPatches> merged = PatchMerger.merge(
                     changes.stream().skip(done).map(RegisterChange::redo).toList(), register.size());
             merged.forEach(fromGenesis::apply);
             merged.forEach(fromSweep::apply);
-            LeafPatches swept = register.copyFrom(cursor, 100_000);
+            LeafPatches swept = register.copyFrom(cursor, 160_000);
             fromSweep.apply(swept);
             cursor += swept.count();
             assertThat(merged).hasSizeGreaterThan(1);
