@@ -193,7 +193,9 @@ final class Replica {
             Supplier<ExecutedBlock> hashing =
                     ledger.write(current.run, host.workers().parallel());
             // The next block is applied while this one is hashed, attested and served.
-            applyNext();
+            if (!checkpointer.isOverdueAfter(transactionsIn(current.block))) {
+                applyNext();
+            }
             if (closed) {
                 return;
             }
@@ -241,12 +243,11 @@ final class Replica {
     /** Backpressure bounds the work that waits, so the orderers hear of progress without the wait for echoes. */
     private void onApplied(ReadyBlock block) {
         node.reports.ran(block.header().height(), block.weight());
-        host.monitor()
-                .count(
-                        "transactions_applied",
-                        block.batches().stream()
-                                .mapToLong(PackedTransactions::count)
-                                .sum());
+        host.monitor().count("transactions_applied", transactionsIn(block));
+    }
+
+    private static long transactionsIn(ReadyBlock block) {
+        return block.batches().stream().mapToLong(PackedTransactions::count).sum();
     }
 
     private void yieldTurn() {

@@ -36,10 +36,10 @@ public final class Checkpointer {
     public record Period(int blocks, int results) {
         /**
          * Returns the most results since the last durable checkpoint: those of the checkpoint that is being written,
-         * and those that pile up behind it. A block may begin before the one below it has been counted.
+         * and those that pile up behind it.
          */
         public long mostUnindexedResults(int blockWeight) {
-            return 2 * ((long) MOST_OVERDUE * results + 2L * blockWeight);
+            return 2 * ((long) MOST_OVERDUE * results + blockWeight);
         }
     }
 
@@ -103,6 +103,11 @@ public final class Checkpointer {
     /** Whether the disk is so slow that no further block should start. */
     public boolean isOverdue() {
         return hasPiledUp(100 * MOST_OVERDUE);
+    }
+
+    /** Whether no further block should start once a block with so many results has been counted. */
+    public boolean isOverdueAfter(long results) {
+        return unindexedResults + results >= (long) MOST_OVERDUE * period.results;
     }
 
     /** Stops writing checkpoints, because the ledger is being replaced. */
