@@ -89,11 +89,11 @@ A replay's ledger was nearly half of the requirement, for a rare repair of data 
 
 | Capacity | Accounts | Required, MiB | With a replay's worst case |
 |---:|---:|---:|---:|
-| 70,000 | 2 million | 17,162 | 17,162 |
-| 300,000 | 2 million | 23,552 | 36,872 |
-| 150,000 | 20 million | 25,309 | 47,558 |
-| 250,000 | 20 million | 30,092 | 56,190 |
-| 300,000 | 20 million | 32,439 | 60,417 |
+| 70,000 | 2 million | 17,148 | 17,148 |
+| 300,000 | 2 million | 23,552 | 36,811 |
+| 150,000 | 20 million | 25,303 | 47,529 |
+| 250,000 | 20 million | 30,081 | 56,139 |
+| 300,000 | 20 million | 32,426 | 60,356 |
 
 Four executors of the last row do not fit in 125 GiB.
 
