@@ -69,8 +69,19 @@ One real holder with no peers, on 385,000 generated volumes of one batch each, a
 Signing does not wait for the listing, and readiness waits 35 s for old promises anyway.
 
 A ledger of 0.2.0 at 4/4/4 had 20,136 blocks and 717,872 transfers. A holder's database shrank from 202 MB to 60, beside 144 MB of packs and 12 of proofs. An audit from genesis then passed.
+One sector of a pack was then zeroed, on a disk that was 91% full. The scrubber reached it after 153 s, the holder was `refilling` for 2 s, and no other file was replaced.
 
 Rebuilding at 60 holders does 130 MB of batches in a processor second if they have 17 kB, and 210 to 240 if they have 83 kB. So a day's 60 GB takes at most 460 processor seconds, and the rate of 64 MB/s is the limit: 16 minutes.
+
+A wiped holder among 60 was timed in the simulator, with round trips of about 20 ms and no model of processors or bandwidth. Its volumes had up to 130 MB, where a day's mean is 600.
+
+| A third of its peers | 249 MB in batches of 83 kB | 127 MB in batches of 17 kB |
+|---|---|---|
+| Honest | 4.8 s | 2.8 s |
+| Silent | 5.0 s | 3.1 s |
+| Lying | 4.9 s | 2.8 s |
+
+After the first second that is 55 to 65 MB/s, or a day in 15 to 18 minutes. A whole day has not been repaired, and neither has any history on 60 real holders under load.
 
 ## Limits
 

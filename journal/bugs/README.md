@@ -316,6 +316,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B970](B970-block-0-under-a-later-charter.md) | Block 0 was rebuilt under a later charter | fixed |
 | [B1100](B1100-a-liar-that-died-at-an-opening-block.md) | The lie `uncertified` crashed its teller at an opening block, unnoticed | fixed |
 | [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
+| [B1140](B1140-damaged-copy-fills-the-disk.md) | A node on a disk that was over half full could not repair itself | fixed |
 
 ## What the fixes cost together
 
