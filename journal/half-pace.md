@@ -50,11 +50,25 @@ We had expected 50 ms. But each stage also has twice the bytes to get through be
 
 **A wrong guess:** we took the overloaded network to be short of processors. It left 10.5 to 11.6 cores idle, since own lanes are slow, and clients then keep little in flight.
 
+The second version was not measured alone. These are single runs of b9702c06, which also has cheaper executors and clients that stay on the shortcut, with AVX-512:
+
+| Load | Median, ms | Worst p99, ms | Late | Cores: ordering, storage, execution, clients |
+|---|---:|---:|---:|---|
+| 40,000 a second for 80 s | 372 | 691 | 0 | 3.9, 5.2, 11.6, 2.8 |
+| 15,000 for 25 s, at full pace | 135 | about 200, over all members | 0 | 5.7, 4.4, 6.7, 1.9 |
+| Then 40,000 for 50 s | 360 | 716 | 0 | |
+
+In the first one's warm-up some members were in their own lanes for 25 s, and the backlog stayed at about 34,000.
+
+**What is left.** A quarter of the machine is idle at the burst, while 30 to 37 threads wait for a core on average, since each step wakes a whole layer at once. Of the 372 ms, 100 are the wait for the cut,
+77 ordering and 63 execution. The cost of one tick is unchanged, so an idle ledger still takes about 12 cores, where the floor is under 2.
+
 ## What else was tried
 
-Each is one run at 40,000 a second with AVX-512, on 56f438b8.
+Each is one run at 40,000 a second with AVX-512, on 56f438b8 or b9702c06.
 
 | Attempt | Result |
 |---|---|
 | Odd orderers and holders sleep 2 ms before they look at their sockets, so that messages gather | Their event loops took 8% and 12% less than the even ones'. That is 0.6 cores, for up to 2 ms at each of some twenty steps. Reverted |
 | All data in memory, to see what the disk's 490 MB/s and syncs of 18 to 34 ms cost | The longest waits were 560 to 760 ms either way. The disk causes stalls, but not the usual wait |
+| Each orderer and holder is confined to four cores, from the middle of a run | No gain: medians of 357 to 368 ms before, and 360 to 390 after, at the same cost |
