@@ -28,6 +28,8 @@ import java.util.function.Consumer;
 final class PieceCopier {
     /** A piece that has not come after this long is rebuilt. */
     private static final long TIMEOUT_MILLIS = 1000;
+    /** On a crowded machine a piece is awaited this many times as long, since rebuilding would crowd it twenty times as much. */
+    private static final int TIMEOUTS_WHEN_CROWDED = 5;
     /** After a silence or a false piece, nothing is copied for this long. */
     private static final long REST_MILLIS = 20_000;
 
@@ -112,6 +114,7 @@ final class PieceCopier {
         private final BatchHeader header;
         private final Consumer<Optional<Piece>> done;
         private final OpenRequest open = requester.open(this);
+        private int timeouts;
 
         Copy(BatchHeader header, Consumer<Optional<Piece>> done) {
             this.header = header;
@@ -135,7 +138,9 @@ final class PieceCopier {
 
         @Override
         public void timedOut() {
-            giveUp();
+            if (++timeouts >= TIMEOUTS_WHEN_CROWDED || !host.workers().isCrowded()) {
+                giveUp();
+            }
         }
     }
 }

@@ -23,6 +23,8 @@ import granary.testbed.sim.ledger.Simulation;
 import granary.testkit.Slow;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A storage seat's pieces pass from its leaver to its newcomer, and no batch is lost on the way. */
 class PieceHandoverTest {
@@ -38,6 +40,29 @@ class PieceHandoverTest {
         List<SimNode> newcomer = amendment.newcomers();
         assertThat(total(newcomer, "pieces_copied")).isPositive().isEqualTo(total(newcomer, "pieces_repaired"));
         assertThat(total(newcomer, "losses")).as("only its empty disk").isEqualTo(1);
+    }
+
+    @ParameterizedTest(name = "crowded: {0}, and each piece takes {1} ms")
+    @CsvSource({"true, 1500, true", "false, 1500, false", "true, 60000, false"})
+    void onACrowdedMachineANewcomerWaitsForASlowPredecessorButNotForEver(boolean crowded, long millis, boolean copies) {
+        Simulation ledger = running(1, NetworkSize.SMALL);
+        SimNode slow = ledger.world().node(SEAT);
+        SimAmendment amendment = ledger.replacing(List.of(SEAT));
+        SimNode newcomer = amendment.newcomers().getFirst();
+        newcomer.setCrowded(crowded);
+        ledger.world()
+                .links()
+                .delay(sent -> sent.from().equals(slow)
+                                && sent.to().equals(newcomer)
+                                && sent.carries(StorageMessage.Pieces.class)
+                        ? millis
+                        : 0);
+
+        amendment.enact();
+        ledger.awaitReady();
+
+        assertThat(newcomer.monitor().metric("pieces_repaired")).isPositive();
+        assertThat(newcomer.monitor().metric("pieces_copied") > 0).isEqualTo(copies);
     }
 
     @Test
