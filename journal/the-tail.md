@@ -9,3 +9,66 @@ A transfer is late if it has no verified outcome after 2 s. Figures are simulate
 - **Whom it counts.** With Zipf traffic the busiest member sends 3,300 a second in a burst, and has reserved 1,400. A token bucket would leave it out for two minutes afterwards. So a member is left out only in the seconds in which it exceeds its reservation.
 - **Sites on real processes.** An emulated link does not know its peer, so every pair is 40 ms apart. That is a little harsher than four sites.
 - **No goodbye.** A stopped process closes its links, and a leader with no link is skipped at once. A silent one is absent after one view. The parts `restart` and `site` had no timeout at all, so nothing was built.
+
+| Longest wait within reservations, ms | `restart` | `slow` | `site` | `wipe` | `replace` |
+|---|---:|---:|---:|---:|---:|
+| Simulated 4/4/4, 05279a63 | 1,380 | 1,279 | 1,267 | 1,351 | 831 |
+| Simulated 31/60/13, each part alone, 05279a63 | 1,852 | 1,179 | 1,334 | 1,227 | 857 |
+| The same, shortly before b98b386b | 1,670 | 1,220 | 1,448 | 1,419 | 857 |
+| **Real** 4/4/4 on 32 cores with AVX2, 5be7c4ca | 1,303 | 1,866 | 1,557 | 1,447 | 660 |
+
+Each is one run, and none had a late transfer. The real one counted 2.9 million, with no violation. `site` alone also ran on real processes, by turns. 05279a63 gave 2,268 ms, with 997 late in a million, and 1,780 ms.
+5be7c4ca gave 1,611 ms. One more run of each was cut off before its report. Many other changes lie between those commits.
+
+**`restart` has the least slack at full size.** At 05279a63 a simulated executor needed 26 s to be back at the tip: 6 s to start, about 4 s before its first block ran, and then cold code that gained 7 blocks a second.
+So five were behind at once, and members moved to their own lanes. Nothing was done about that here.
+
+## The kept attacks
+
+Each ran once with `sim --load 15000 --links 40:500 --sites 3 --loss 0.1 --weight 8 --duration 8 --drain 8`. Files that begin at 10 s or later were moved to begin at 1 s, so their later faults and their ends were not reached.
+`delay-ramp` ran five times as fast, for 15 s. The three files that take a quorum away were left out.
+
+"Before" is 05279a63. "After" is shortly before b98b386b, with the fixes of [B640](bugs/B640-two-processes-behind-full-blocks.md) and [B666](bugs/B666-a-backlog-behind-silent-holders.md), but also wider windows, the one requester and faster executors.
+
+| Attack | Longest before, ms | After | Late in a million before | After |
+|---|---:|---:|---:|---:|
+| `bare-quorum-and-burst` | 1,647 | 2,228 | 0 | 17,425 |
+| `crash` | 758 | 737 | 0 | 0 |
+| `delay-ramp` | 1,205 | 1,232 | 0 | 0 |
+| `flood-and-censor` | 1,579 | 1,369 | 0 | 0 |
+| `flood-and-stall` | 2,630 | 2,453 | 140,375 | 146,727 |
+| `forged-and-void` | 1,192 | 1,150 | 0 | 0 |
+| `forged-void-and-stall` | 2,415 | 2,318 | 79,129 | 51,870 |
+| `hidden-blocks` | 1,961 | 2,017 | 0 | 269 |
+| `hoard-and-stall` | 1,872 | 2,009 | 0 | 335 |
+| `late-pieces` | 553 | 478 | 0 | 0 |
+| `leader` | 433 | 449 | 0 | 0 |
+| `lie` | 1,385 | 1,474 | 0 | 0 |
+| `member-flood` | 1,312 | 1,080 | 0 | 0 |
+| `one-machine-ten-in-a-row` | 2,419 | 2,544 | 89,559 | 72,692 |
+| `padded-acknowledgements` | 1,479 | 1,379 | 0 | 0 |
+| `pause` | 2,024 | 1,682 | 269 | 0 |
+| `replace-a-third` | 1,061 | 867 | 0 | 0 |
+| `searched-bare-quorum-and-flood` | 2,697 | 2,760 | 138,195 | 110,246 |
+| `searched-flood-and-corrupt` | 3,355 | 3,075 | 114,200 | 88,410 |
+| `searched-flood-and-pause` | 3,351 | 3,072 | 113,754 | 91,183 |
+| `searched-hoard-and-hide` | 3,864 | 2,661 | 221,089 | 76,774 |
+| `searched-hoard-and-stall` | 2,720 | 2,998 | 195,887 | 113,699 |
+| `searched-member-hoards` | 2,707 | 2,594 | 204,082 | 119,389 |
+| `searched-narrow-links` | 1,734 | 1,914 | 0 | 0 |
+| `searched-one-machine` | 1,515 | 1,835 | 0 | 0 |
+| `searched-void-and-hoard` | 2,761 | 3,043 | 150,530 | 154,207 |
+| `stretched-deadline` | 2,444 | 2,185 | 53,118 | 41,154 |
+| `ten-leaders-in-a-row` | 2,354 | 2,410 | 78,167 | 50,431 |
+| `thin-hoard` | 867 | 576 | 0 | 0 |
+| `throttled-dispersers` | 826 | 659 | 0 | 0 |
+| `wiped-executors` | 430 | 876 | 0 | 0 |
+| `withhold-and-dawdle` | 1,668 | 1,787 | 0 | 0 |
+| **Worst, and mean** | 3,864 | 3,075 | 49,323 | 35,462 |
+
+Single runs are noisy: `bare-quorum-and-burst` gave 1,864 ms and none late a few commits later. Its median rose from 645 ms to 849 and 736, and we did not find which change did that.
+
+- **B640's rules have a cost under floods.** Thin floods are taken for floods later, so blocks are fuller, and holders sign twice as many answers. `stretched-deadline` went from 82,000 late in a million to 183,000, and its median from 958 ms to 1,548.
+  Taking away any one of three rules gave 86,000 to 98,000. The trace showed two honest leaders whose full blocks, after failed views, missed the deadline.
+- **So a block after a failed view now fills at most two thirds of the certificate.** That gave 71,000 and a median of 1,084 ms. `flood-and-stall` went from 166,000 to 115,000.
+- **Ten faulty leaders in a row remain.** They take 1.75 s, which with the usual 0.45 s is late. Only a shorter deadline would help, and that would fail honest leaders on a busy machine. It was not tried.
