@@ -42,11 +42,12 @@ At the boundary itself, a cold orderer used about 1.5 s more of processor on 4/4
 
 ## The other two demonstrations
 
-`scripts/measure-epochs` ran on 4/4/4 at 300 a second, on a busy machine.
+`scripts/measure-epochs` ran on a busy machine, on 4/4/4 at 300 a second unless the row says otherwise.
 
 | Run | Result |
 |---|---|
 | `recover` | A transfer was saved 28 s after the wipe, and the slowest took 29.2 s. No violation. The observer's receipt and audit passed |
+| `recover`, 31/60/13 at 1,000 a second | 33 s, and the slowest took 36.6 s. The same checks passed |
 | `renew`, first | The script made nodes lie without telling the benchmark, which rightly reported their false roots |
 | `renew`, second | No violation, and a slowest wait of 7.6 s, which was not traced. The checkout was rebuilt under it, and its last amendment found no node |
 | `renew`, third | Three epochs under load, slowest 1.69 s, no violation, and no founder's data left. With all members rekeyed, the observer proved the first transfer and audited the ledger |
