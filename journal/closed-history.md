@@ -29,11 +29,31 @@ Closed rows move unchanged into sorted files, and the layer reads through a disk
 
 Whatever a start reads stays in the database: the id window, the key window, a batch's lifetime of blocks, and the peaks of history at each volume's end. So no damaged file keeps a node from signing.
 
+## Figures
+
+These are single runs of real processes at 4/4/4, on a 32-core machine that other work kept overloaded, so times are rough.
+
+A generated idle ledger had 385,000 volumes of one block: that many files on an orderer, and twice as many on an executor. It ran beside one of 1,000 volumes, without storage nodes.
+Restarts were timed before `ready` came to wait for the listing of the files, so they show when the node works.
+
+| | Orderer, young | Old | Executor, young | Old |
+|---|--:|--:|--:|--:|
+| Restart, median of three | 4.9 s | 4.4 s | 5.0 s | 5.3 s |
+| Works after a wipe | 5.0 s | 4.7 s | 4.9 s | 5.8 s |
+| Resident after a minute | 197 MB | 207 MB | 398 MB | 425 MB |
+| Processor time by then | 8.9 s | 16.1 s | 11.7 s | 15.3 s |
+| p99 of 60 to 150 syncs | 12 ms | 14 ms | 25 ms | 31 ms |
+
+- With volumes of 16 blocks and 4,000 keyed transfers a second for six minutes, an indexer's background threads took 17 s of its 138 s of processor time, and an orderer's 1 s of 28.
+- A ledger of 0.2.0 with 12,535 blocks converted its one closed volume, although one executor was killed twice and another had a zeroed sector in a blob file, which cost it no database.
+  An executor's 303 MB became 150 MB of files and a database of 165 to 194 MB.
+
 ## Wrong guesses
 
 - Filing was to merge new rows with whatever was sound in the older file. A refill added a few duplicate rows to a closed part of the id index, whose file was another incarnation's. The merge kept only the duplicates, and the
   executor signed the absence of a transfer that had settled. The test that rolls the files back apart from the database caught it. Now only a repair, which first computes the lost rows, may pass over damage.
 - The block log took a gap whose lowest block did not match the one below as a fork, and halted. With files, the block below may simply be damaged too.
+- A refill can outrun filing. Beside the files of a lost database that would fill a disk, so with under 8 GiB free it now waits for filing.
 
 ## Limits
 

@@ -269,7 +269,8 @@ public final class ExecutionNode implements NodeMachine {
         return replica != null
                 && replica.height() >= identity.epoch().start().height()
                 && archive.gap().isClosed()
-                && chain.isComplete();
+                && chain.isComplete()
+                && history.isIntact();
     }
 
     private boolean hasLeft() {
@@ -414,6 +415,11 @@ public final class ExecutionNode implements NodeMachine {
         @Override
         public boolean isAtTip() {
             return replica != null && replica.isAtTip();
+        }
+
+        @Override
+        public boolean awaitsFiling() {
+            return history.isBackedUp();
         }
 
         @Override

@@ -78,6 +78,10 @@ final class ExecutorHistory {
         return repair.checkpoints();
     }
 
+    boolean isBackedUp() {
+        return closed.isBackedUp();
+    }
+
     void start() {
         closed.start();
     }
@@ -92,6 +96,10 @@ final class ExecutorHistory {
                 && lackedByLog + archive.gaps().blocks() + index.held().missing() == 0) {
             checkpoints().search(replica.height());
         }
+    }
+
+    boolean isIntact() {
+        return status.isIntact();
     }
 
     NodeStatus amend(NodeStatus own) {

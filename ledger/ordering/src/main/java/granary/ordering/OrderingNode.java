@@ -101,7 +101,7 @@ public final class OrderingNode implements NodeMachine {
 
     @Override
     public boolean isComplete() {
-        return role.isComplete();
+        return role.isComplete() && history.isIntact();
     }
 
     @Override

@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.protocol.port.ImmutableFiles;
 import granary.runtime.disk.HistoryFile;
 import granary.runtime.disk.HistoryFolder;
@@ -68,6 +69,11 @@ class ClosedHistoryIT {
             granary.run("statement 2 --out ~/statement.json").done();
             granary.offline("node stop ordering:0").done();
             granary.offline("inspect ordering:0").done();
+            Files.delete(awaitFirstFile(orderer.resolve("chain")));
+            assertThat(granary.offline("inspect ordering:0")
+                            .json(ExitCode.REFUSED)
+                            .toString())
+                    .contains("chain 0 is missing");
         } finally {
             granary.offline("down").done();
         }

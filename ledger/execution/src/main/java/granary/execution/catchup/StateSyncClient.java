@@ -45,6 +45,9 @@ public final class StateSyncClient {
         /** Whether the executor answers clients, which it does from somewhat behind too. */
         boolean isAtTip();
 
+        /** Whether older history must wait until what has been fetched is filed. */
+        boolean awaitsFiling();
+
         /** Stops the ledger, changes the checkpoint, and restarts from it once the change is durable. */
         void restartAfter(Consumer<Runnable> change);
     }
@@ -198,7 +201,8 @@ public final class StateSyncClient {
             case FillingIndex() -> {
                 if (!isNearTip()
                         || index.held().missing() == 0
-                        || !archive.gap().isClosed()) {
+                        || !archive.gap().isClosed()
+                        || listener.awaitsFiling()) {
                     stop();
                 }
             }
@@ -243,12 +247,12 @@ public final class StateSyncClient {
                     new ChunkQuery.Head(),
                     answer -> SnapshotDownload.Offer.check(identity.verifier(), answer),
                     survey.offers::add);
-        } else if (!archive.gap().isClosed() && (isNearTip() || listener.isAtTip())) {
+        } else if (!archive.gap().isClosed() && (isNearTip() || listener.isAtTip()) && !listener.awaitsFiling()) {
             // A node that only just keeps pace may never come nearer, and it counts as faulty until the gap is filled.
             enter(new Refilling());
             refill(LostRowsException.indispensable(
                     () -> archive.blocks().frontier(archive.gap().heldFrom() - 1)));
-        } else if (index.held().missing() > 0 && isNearTip()) {
+        } else if (index.held().missing() > 0 && isNearTip() && !listener.awaitsFiling()) {
             long through = Math.min(listener.height(), index.held().top());
             enter(new FillingIndex());
             new IndexBackfill(archive, index, fetcher, repair::onStretchFilled).fillThrough(through, this::stop);
@@ -293,7 +297,8 @@ public final class StateSyncClient {
             archive.hold(progress.gap().heldFrom(), trusted.size());
             repair.onStretchFilled(progress.records());
             if (archive.gap().heldFrom() == progress.gap().heldFrom()
-                    && !archive.gap().isClosed()) {
+                    && !archive.gap().isClosed()
+                    && !listener.awaitsFiling()) {
                 refill(progress.trusted());
             } else {
                 stop();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.Volumes;
 import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
@@ -15,6 +16,7 @@ import granary.testbed.sim.SimNode;
 import granary.testkit.Slow;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClosedHistoryTest {
     private static final int VOLUME_BLOCKS = 8;
     private static final int KEYS_FOR_A_FILE = KeyLogPage.ENTRIES + 1;
+    private static final int RECORDS = 5;
     private static final int RESULTS = 6;
 
     @Test
@@ -33,7 +36,7 @@ class ClosedHistoryTest {
         var aged = new AgedLayer(VOLUME_BLOCKS, KEYS_FOR_A_FILE);
         aged.world.runFor(40_000);
 
-        for (int table : List.of(5, RESULTS, 7, 22, 23, 33, 34)) {
+        for (int table : List.of(RECORDS, RESULTS, 7, 22, 23, 33, 34)) {
             assertThat(RowLayout.numberIn(aged.earlyKey(table), 0))
                     .as("the lowest height in table %d", table)
                     .isGreaterThan(aged.node.height() - 90);
@@ -181,6 +184,33 @@ class ClosedHistoryTest {
         aged.layer.awaitReady();
         aged.assertAnswersForTheEarlyBlocks(aged.node);
         aged.assertHoldsEverything(aged.node);
+    }
+
+    /** F19. The files that outlived the database already take most of the disk. */
+    @Test
+    void aRefillOnANearlyFullDiskWaitsForFiling() {
+        var aged = new AgedLayer(2, 3);
+        aged.layer.setLoad(0);
+        aged.world.runFor(400_000);
+        aged.node.disk().files().setRoom(1 << 20);
+        aged.world.links().delay(envelope -> envelope.carries(ExecutionMessage.Chunk.class) ? 400 : 0);
+        var most = new AtomicInteger();
+
+        aged.node.rollBack(aged.node.disk().copy().onlyFiles());
+        aged.world.pollUntil(() -> "the refill", () -> {
+            most.accumulateAndGet(
+                    aged.node
+                            .disk()
+                            .inspect()
+                            .scan(new byte[] {RECORDS}, new byte[] {RESULTS}, 10_000)
+                            .size(),
+                    Math::max);
+            return aged.node.isReady();
+        });
+
+        assertThat(most)
+                .as("the most of 2,000 records that were in the database")
+                .hasValueLessThan(800);
     }
 
     /** Without room for files, history piles up in the database as it did before there were any. */

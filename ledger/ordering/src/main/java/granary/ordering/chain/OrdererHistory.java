@@ -63,6 +63,10 @@ public final class OrdererHistory implements ClosedChain.Owner {
         host.clock().every(STATUS_MILLIS, () -> status.update(chain.missingBlocks()));
     }
 
+    public boolean isIntact() {
+        return status.isIntact();
+    }
+
     public NodeStatus amend(NodeStatus own) {
         return status.amend(own);
     }

@@ -55,6 +55,21 @@ class ChainFilesTest {
         assertThat(OrderingTable.FENCE.number(node.disk().inspect())).isZero();
     }
 
+    /** B1120. */
+    @Test
+    void anOrdererWhoseFileWentWhileItWasStoppedIsNotReadyUntilItHasItAgain() {
+        for (int start = 0; start < 5; start++) {
+            node.crash();
+            node.disk().files().remove(EARLY);
+            node.start();
+
+            world.runUntil(node::isReady);
+
+            assertThat(node.disk().files().durable().containsKey(EARLY)).isTrue();
+            world.runFor(1000);
+        }
+    }
+
     @Test
     void orderersWhoseCopiesOfOneFileAreAllDamagedRepairThemFromEachOthersSoundParts() {
         Cluster longer = loaded(400);

@@ -37,9 +37,6 @@ final class CatalogueScrubber {
     /** The files that are looked for in a slice. */
     private static final int NAMES_PER_SLICE = 1000;
 
-    /** The pause between slices until every file has been looked for once. */
-    private static final long FIRST_LISTING_MILLIS = 10;
-
     private static final byte[] PLACE_KEY = {0, 0x22};
 
     /** The last file that has been read, and how much of the next. */
@@ -95,13 +92,16 @@ final class CatalogueScrubber {
         Place before = place;
         host.workers().runInBackground(this::scrubSlice, findings -> {
             damaged.add(findings.lost);
+            if (fileCount >= 0) {
+                damaged.onAllListed();
+            }
             if (findings.endedPass) {
                 host.monitor().count("file_scrub_passes", 1);
             }
             if (!place.equals(before)) {
                 disk.write(new Writes().put(PLACE_KEY, place.encode()), () -> {});
             }
-            host.clock().after(fileCount < 0 ? FIRST_LISTING_MILLIS : SLICE_MILLIS, this::scrub);
+            host.clock().after(fileCount < 0 ? 0 : SLICE_MILLIS, this::scrub);
         });
     }
 

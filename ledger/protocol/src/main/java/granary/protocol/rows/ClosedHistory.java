@@ -19,12 +19,17 @@ public final class ClosedHistory {
     /** Rows that have proven false are checked again after this long. */
     private static final long WRONG_REST_MILLIS = 3_600_000;
 
+    /** With less room than this, a node fetches old rows no faster than it files them. The database frees their space late. */
+    private static final long AMPLE_ROOM_BYTES = 8L << 30;
+
     private final Host host;
     private final TieredDisk disk;
     private final List<ClosedRows> kinds;
     private final DamagedFiles damaged;
     private final List<FilingQueue> queues;
     private boolean filedInRound;
+    private boolean hasBacklog;
+    private boolean hasAmpleRoom = true;
 
     /** The disk must already have each kind's layout. */
     public ClosedHistory(Host host, TieredDisk disk, List<ClosedRows> kinds) {
@@ -49,6 +54,11 @@ public final class ClosedHistory {
         return damaged;
     }
 
+    /** Whether further old rows could fill the disk, as when they are fetched again beside the files of a lost database. */
+    public boolean isBackedUp() {
+        return hasBacklog && !hasAmpleRoom;
+    }
+
     private void exchangeWithReaders() {
         for (ClosedRows kind : kinds) {
             FiledRows rows = disk.rowsOf(kind.layout());
@@ -60,6 +70,12 @@ public final class ClosedHistory {
     private void takeTurn(int turn) {
         if (turn == queues.size()) {
             host.clock().after(filedInRound ? 0 : IDLE_MILLIS, () -> takeTurn(0));
+            if (filedInRound && hasBacklog) {
+                host.workers()
+                        .runInBackground(
+                                () -> disk.files().hasRoomFor(AMPLE_ROOM_BYTES), ample -> hasAmpleRoom = ample);
+            }
+            hasBacklog = filedInRound;
             filedInRound = false;
             return;
         }

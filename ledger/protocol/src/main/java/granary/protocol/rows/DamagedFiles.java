@@ -19,10 +19,21 @@ public final class DamagedFiles {
     private final Disk disk;
     private final Monitor monitor;
     private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
+    private boolean allListed;
 
     DamagedFiles(Disk disk, Monitor monitor) {
         this.disk = disk;
         this.monitor = monitor;
+        allListed = FileCatalogue.FILED.after(disk, null, 1).isEmpty();
+    }
+
+    /** Whether every file that was missing at the start is among these. */
+    boolean areAllListed() {
+        return allListed;
+    }
+
+    void onAllListed() {
+        allListed = true;
     }
 
     /** Files of other kinds are ignored, as an index's are once it has been turned off. */

@@ -35,7 +35,16 @@ public final class HistoryStatus {
         progress.update(missing);
     }
 
+    /** Whether no needed file is known to be damaged, and none can have gone while the node was stopped. */
+    public boolean isIntact() {
+        return damaged.areAllListed()
+                && neededKinds.stream().allMatch(kind -> damaged.numbersOf(kind).isEmpty());
+    }
+
     public NodeStatus amend(NodeStatus status) {
+        if (status.state() == NodeStatus.State.READY && !damaged.areAllListed()) {
+            return new NodeStatus(NodeStatus.State.REFILLING, status.height(), "it is looking for its files");
+        }
         if (status.state() == NodeStatus.State.HALTED || (missing == 0 && damaged.count() == 0)) {
             return status;
         }
@@ -53,9 +62,9 @@ public final class HistoryStatus {
         if (missing > 0 && !parts.isEmpty()) {
             parts.add("in all it " + progress.describe());
         }
-        boolean faulty = examples.stream().map(ImmutableFiles.Name::kind).anyMatch(neededKinds::contains);
+
         return new NodeStatus(
-                faulty && status.state() == NodeStatus.State.READY ? NodeStatus.State.REFILLING : status.state(),
+                !isIntact() && status.state() == NodeStatus.State.READY ? NodeStatus.State.REFILLING : status.state(),
                 status.height(),
                 String.join("; ", parts));
     }

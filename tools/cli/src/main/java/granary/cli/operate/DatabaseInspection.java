@@ -12,6 +12,7 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.VoteMark;
+import granary.protocol.rows.FileInventory;
 import granary.runtime.NodeFiles;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
@@ -156,12 +157,17 @@ final class DatabaseInspection {
 
     private void lookForAbsent(Disk disk, Layer layer) {
         switch (layer) {
-            case ORDERING -> OrderingInventory.absentFrom(disk).ifPresent(damage::add);
+            case ORDERING -> {
+                damagedFiles.addAll(FileInventory.flawedFiles(disk));
+                if (damagedFiles.isEmpty()) {
+                    OrderingInventory.absentFrom(disk).ifPresent(damage::add);
+                }
+            }
             case STORAGE -> {
                 damagedFiles.addAll(StorageInventory.flawedFiles(disk));
                 StorageInventory.requireComplete(disk);
             }
-            case EXECUTION -> {}
+            case EXECUTION -> damagedFiles.addAll(FileInventory.flawedFiles(disk));
         }
     }
 
