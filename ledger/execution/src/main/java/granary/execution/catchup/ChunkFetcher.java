@@ -40,6 +40,9 @@ final class ChunkFetcher {
     private static final long HEDGE_MILLIS = 1000;
     /** A peer that has sent nothing of a chunk for this long may be asked for it again. It is also the longest wait before a hedge. */
     private static final long TIMEOUT_MILLIS = 8000;
+    /** Each timeout after a chunk's first has one more peer asked than the last, up to this many. */
+    private static final int MOST_HEDGED_AT_ONCE = 3;
+
     /** How soon a chunk that every peer has refused is asked for again. */
     private static final long RETRY_MILLIS = 500;
     /** For how long a peer that sent a false chunk is not asked. */
@@ -233,9 +236,10 @@ final class ChunkFetcher {
             return Request.inTurn(peers, turn);
         }
 
+        /** With one peer at a time, a chunk whose requests were all lost would wait a timeout for each silent peer. */
         @Override
         public int width(int timeouts) {
-            return ofAll ? peers.size() : 1;
+            return ofAll ? peers.size() : Math.clamp(timeouts, 1, MOST_HEDGED_AT_ONCE);
         }
 
         @Override
