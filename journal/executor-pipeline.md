@@ -30,10 +30,10 @@ On a quiet machine of 32 cores with only AVX2, 4/4/4 was offered 250,000 a secon
 
 | Commit | Saved a second, until the last was saved | Applying a block of about 26,000; updating the register |
 |---|---|---|
-| With the first four changes below | 149,700; 170,300; 187,600 | 71 to 90 ms; 19 to 27 |
+| With the rules in a task, and the hashing split | 149,700; 170,300; 187,600 | 71 to 90 ms; 19 to 27 |
 | Also with lookups ahead, the overlap and larger flushes | 211,400; 194,000; 197,500 | 71 to 88 ms; 20 to 22 |
 
-The worst p99 was 9 to 25 s. The best run held 250,000 for 12 s with a p99 under 620 ms. Each run then had a stall that sent members to their own lanes, and at that rate there is no room to recover.
+The worst p99 was 9 to 25 s. The best run held 250,000 for 12 s with a p99 under 620 ms. In every run a stall sent members to their own lanes, and at that rate there is no room to recover.
 The benchmark's own collector paused for up to 490 ms, and an executor's for up to 82. No executor waited for its disk. Release 0.2.0 had saved 57,000 to 71,000.
 
 **The limit is the task that applies a block:** 3 µs a transfer on that machine, with an executor using under 3 cores. In one thread here, only 1.0 of `LedgerCost`'s 3.7 µs is serial. We guess that the rules there wait
@@ -48,13 +48,15 @@ for data that other cores wrote, but did not measure it.
   A crowded machine splits from 30,000 on. A hot account's chain is hashed on one core, at about 0.2 µs an entry.
 - **The next block begins once the leaves are written,** while their hashes, the attestation and the receipts are made.
 
+The first form of that overlap could begin one block past the bound on unindexed results. Raising the bound failed `HoardTest`, so such a block now waits.
+
 Running the next block's rules before this one's entries are hashed would gain up to a fifth more. It was not built: the rules would read leaves that are being moved, and two unconfirmed blocks could be lost.
 
 ## What each change gains by itself
 
 | Change | Before | After | How it was measured |
 |---|---:|---:|---|
-| Rules in a task, hashing split | 3.5 µs on the machine's thread | 1.3 serial | `LedgerCost zipf` with `-Dblock=25000` |
+| Rules in a task, hashing split | 3.5 µs in all | 1.3 of it serial | `LedgerCost zipf` with `-Dblock=25000` |
 | Receipts send the shared end of their paths once | about 480 bytes | under a third | `SharedPathsTest` |
 | Watches in hash maps, and matched without the id window | 1.6 µs a watch | not measured alone | a profile |
 | An ordered batch's forwarded pieces are hashed in its task | 0.25 µs on the machine's thread | none | a profile under overload |
