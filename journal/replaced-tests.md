@@ -1315,3 +1315,8 @@ A holder that has lost pieces now [signs once it is at the tip](packs.md). Three
 | `RecoveryTest.aNodeWithAnOldOrEmptyDiskSignsNothingUntilItHasMadeGoodItsPromises` | The same faults and limits. It signs nothing before the tip, signs at the tip, and is not ready until it has the piece |
 | `RecoveryTest.aNodeThatMayNotSignYetFallsNoFurtherBehind` | The same assertions. The node is kept from signing by hearing no tip |
 | `RepairTest.aWipedNodeFollowsALongHistoryNoFasterThanItHeals` | The same history and limits. It must reach the tip and be `refilling`, and still repairs each piece exactly once |
+
+## A seat that is given back
+
+Seed 1145 of the small chaos runs failed, because an orderer that counted as honest again still had the switch `censor` of the leaver in its seat, and sent a vote that it had not synced.
+`MovingLiar` now clears all of a seat's switches as it gives the seat back. No checker, limit or draw changed.

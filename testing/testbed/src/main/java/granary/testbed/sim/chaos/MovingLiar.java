@@ -7,6 +7,7 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * A liar that changes seats. The owner of its seat takes that back on an empty disk, which counts among the layer's
@@ -53,7 +54,9 @@ final class MovingLiar {
         chaos.later(chaos.random().nextLong(300, 3_000), () -> {
             chaos.record("seat-given-back", seat);
             rules.forEach(SimNetwork.Rule::lift);
+            // Switches belong to seats, so the node may also have inherited the lies of one that it replaced.
             chaos.adversary().end(lie, seat);
+            chaos.adversary().setSwitches(seat, new TreeSet<>());
             chaos.borrowedSeats().remove(seat);
             seat.reclaim();
             moveOn(chaos, seat);
