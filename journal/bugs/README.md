@@ -248,8 +248,6 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B635](B635-a-lost-round-of-echoes.md) | A stall and a reset leave a deadline of 14 s on a perfect network | fixed |
 | [B636](B636-steady-reads-at-a-far-gateway.md) | A far gateway that also serves 12 reads a second settles nothing | fixed |
 | [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | fixed |
-| [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | **open** |
-| [B637](B637-hedges-on-a-narrow-link.md) | With thirteen executors, bursts of reads can swamp a narrow link | **open** |
 | [B640](B640-two-processes-behind-full-blocks.md) | A member with two processes waits behind full blocks | fixed |
 | [B645](B645-a-key-used-elsewhere-was-missed.md) | Another journal's payment was missed if the retry could not be signed, and its refusal was always missed | fixed |
 | [B646](B646-a-stopping-gateway-blamed-itself.md) | A gateway that was being stopped answered `internal`, or logged that its journal had failed | fixed |
@@ -317,6 +315,25 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B1100](B1100-a-liar-that-died-at-an-opening-block.md) | The lie `uncertified` crashed its teller at an opening block, unnoticed | fixed |
 | [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
 | [B1140](B1140-damaged-copy-fills-the-disk.md) | A node on a disk that was over half full could not repair itself | fixed |
+| [B840](B840-a-lost-log-named-its-tip.md) | An executor with a lost log named an old tip to readers | fixed |
+| [B841](B841-holders-waited-on-a-given-up-branch.md) | After a recovery, holders waited until the new chain was as high as the one given up | fixed |
+| [B842](B842-two-branches-on-one-orderer.md) | A recovery after a fork joined two branches on the orderers' disks | fixed |
+| [B843](B843-the-survey-named-no-absent-executor.md) | The survey did not say which executors to keep stopped | fixed |
+| [B844](B844-a-floor-from-a-given-up-branch.md) | One lying executor could raise a reader's floor out of reach | fixed |
+| [B845](B845-a-header-taken-for-a-piece.md) | The simulator's checker took a batch's header for its piece | fixed |
+| [B860](B860-fresh-seal-from-retired-keys.md) | Retired keys could answer a new client before the handover | fixed |
+| [B861](B861-console-without-addresses.md) | The console showed every newcomer as down | fixed |
+| [B950](B950-recovery-under-the-founders-committees.md) | No joint recovery once a seat is vacant or a layer has been resized | fixed |
+| [B951](B951-charter-for-an-ended-epoch.md) | A member could read and sign a charter for an epoch that had begun | fixed |
+| [B952](B952-draft-that-could-never-be-pending.md) | A draft could never become pending | fixed |
+| [B953](B953-index-setting-in-the-leavers-folder.md) | `node start --index` had no effect on a replaced executor | fixed |
+| [B954](B954-local-network-without-its-directory.md) | A local network was unusable without its file `directory` | fixed |
+| [B955](B955-handovers-outgrow-the-gateways-limits.md) | Handovers outgrew the gateway's limits | fixed |
+| [B956](B956-amend-waits-for-larger-heaps.md) | `amend` never finished adding an executor | fixed |
+| [B1020](B1020-forced-plan-outvotes-an-attester.md) | A forced plan gave up blocks that an honest executor had attested | fixed |
+| [B1021](B1021-claims-judged-by-a-later-epoch.md) | A restarted executor judged one block's claims by a later epoch's keys | fixed |
+| [B1060](B1060-spare-in-debt.md) | A lowered capacity could hold up reserved batches | fixed |
+| [B1120](B1120-ready-before-listing-files.md) | An orderer said that it was ready before it had looked for its files | fixed |
 
 ## What the fixes cost together
 
