@@ -5,13 +5,13 @@
  * <h2>The protocol</h2>
  *
  * <ol>
- *   <li>A batch travels in a lane: a member's own, or that of the {@code SharedDisperser} which genesis gives the member.
+ *   <li>A batch travels in a lane: a member's own, or that of the {@code SharedDisperser} which the charter gives the member.
  *       Its disperser checks the transactions, codes them into 60 pieces of which any 20 rebuild them, and signs the header.
  *   <li>Each node's {@code PieceReceiver} takes its piece if {@code PieceAdmission} and the {@code LaneQuotas} allow. Once a tick it
  *       syncs all that it took to the {@code PieceStore}, and sends the plain pieces on to the executors. While
  *       blocks are slow, it sends the others too.
  *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer. Forty
- *       acknowledgements that name a batch certify it. The disperser has no further part. {@code LoneAcknowledgements}
+ *       acknowledgements that name a batch certify it. The disperser only tells its clients once it is ordered. {@code LoneAcknowledgements}
  *       repeats the promise for one batch alone, to an orderer that finds the others too large for a certificate.
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.
  *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good. The
@@ -46,8 +46,8 @@
  *   <li><b>Ordering:</b> nothing is repaired without a finalization and an unbroken chain of hashes, and a certificate is
  *       checked again before the node believes that it has lost something. Ordering may fork, so nothing is deleted
  *       without a seal too.
- *   <li><b>Execution:</b> a lane is suspended only for a batch that this node has itself found void. Nothing but
- *       deletion waits for a seal.
+ *   <li><b>Execution:</b> a lane is suspended only for a batch that this node has itself found void. Only
+ *       deletion, packing and jumping wait for a seal.
  *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept and when it is ready. An empty disk
  *       is always a loss, and any other may be an old copy.
  * </ul>
