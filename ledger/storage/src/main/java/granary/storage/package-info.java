@@ -11,8 +11,9 @@
  *       syncs all that it took to the {@code PieceStore}, and sends the plain pieces on to the executors. While
  *       blocks are slow, it sends the others too.
  *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer. Forty
- *       acknowledgements that name a batch certify it. The disperser only tells its clients once it is ordered. {@code LoneAcknowledgements}
- *       repeats the promise for one batch alone, to an orderer that finds the others too large for a certificate.
+ *       acknowledgements that name a batch certify it. The disperser only tells its clients once it is ordered.
+ *       {@code LoneAcknowledgements} repeats the promise for one batch alone, to an orderer that finds the others too
+ *       large for a certificate.
  *   <li>The {@code PieceServer} hands pieces to executors, repairing nodes and members, but never to an orderer.
  *   <li>The {@code RetentionTracker} follows the finalized chain. A piece that the chain names stays for good. The
  *       {@code PieceDeleter} deletes any other once a sealed block has passed its expiry. The {@code PieceRepairer} rebuilds those that are {@code MissingPieces}, and the
