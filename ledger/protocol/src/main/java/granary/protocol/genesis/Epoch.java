@@ -67,6 +67,14 @@ public abstract class Epoch {
 
     public abstract Start start();
 
+    /** Gives each seat's last holder before the present one, if that is a leaver, and otherwise the present one. */
+    public abstract Terms predecessors();
+
+    /** The seats that have a leaver. */
+    public List<NodeId> seatsLeft() {
+        return terms().leaversSince(predecessors());
+    }
+
     /** Every epoch from the first to this one. */
     public abstract List<Epoch> history();
 

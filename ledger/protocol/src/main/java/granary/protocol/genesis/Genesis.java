@@ -95,6 +95,11 @@ public final class Genesis extends Epoch implements Encodable {
     }
 
     @Override
+    public Terms predecessors() {
+        return terms();
+    }
+
+    @Override
     public Start start() {
         return new Start(0, createdMillis);
     }

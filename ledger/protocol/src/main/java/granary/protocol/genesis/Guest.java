@@ -52,10 +52,8 @@ public record Guest(Role role, NodeId seat) implements Peer {
         return role + " " + seat;
     }
 
-    /** Returns the nodes of that layer that lost their seats when the epoch began. */
     public static List<Guest> leavers(Epoch epoch, Layer layer) {
-        Terms before = epoch.at(Math.max(Epoch.FIRST_EPOCH, epoch.number() - 1)).terms();
-        return epoch.terms().leaversSince(before).stream()
+        return epoch.seatsLeft().stream()
                 .filter(seat -> seat.layer() == layer)
                 .map(Guest::leaver)
                 .toList();

@@ -8,7 +8,7 @@ public enum Role {
     /** A charter that is not yet enacted gives it a seat. It catches up, and nothing that it signs counts but <i>ready</i>. */
     NEWCOMER,
     SEATED,
-    /** It had a seat in the epoch before. It only serves what it has. */
+    /** The last charter took its seat, or only recoveries have followed the one that did. It only serves what it has. */
     LEAVER,
     /** Nothing depends on it any more, so its data may be deleted, and its key must be erased. */
     RETIRED;
@@ -17,8 +17,8 @@ public enum Role {
     public static Role of(PublicKey key, NodeId seat, Epoch epoch) {
         for (long number = epoch.number(); number >= Epoch.FIRST_EPOCH; number--) {
             if (epoch.at(number).terms().seat(seat).key().equals(key)) {
-                long since = epoch.number() - number;
-                return since == 0 ? SEATED : since == 1 ? LEAVER : RETIRED;
+                boolean isPredecessor = epoch.predecessors().seat(seat).key().equals(key);
+                return number == epoch.number() ? SEATED : isPredecessor ? LEAVER : RETIRED;
             }
         }
         return NEWCOMER;

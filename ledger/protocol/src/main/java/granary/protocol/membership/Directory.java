@@ -52,10 +52,8 @@ public final class Directory {
             next.newcomersSince(present)
                     .forEach(seat -> nodes.put(next.seat(seat).key(), Guest.newcomer(seat)));
         }
-        if (epoch.number() > Epoch.FIRST_EPOCH) {
-            Terms last = epoch.at(epoch.number() - 1).terms();
-            present.leaversSince(last).forEach(seat -> nodes.put(last.seat(seat).key(), Guest.leaver(seat)));
-        }
+        epoch.seatsLeft()
+                .forEach(seat -> nodes.put(epoch.predecessors().seat(seat).key(), Guest.leaver(seat)));
         nodes.keySet().forEach(key -> addresses.computeIfAbsent(key, known::get));
         // Signatures are left out, since any that suffice will do. Of two addresses with one serial number, either
         // stays.

@@ -16,6 +16,7 @@ public final class CharteredEpoch extends Epoch {
     private final Genesis genesis;
     private final Handover handover;
     private final Terms terms;
+    private final Terms predecessors;
     private final Hash charterHash;
     private final List<Epoch> history;
     private final int handoverBytes;
@@ -29,6 +30,11 @@ public final class CharteredEpoch extends Epoch {
         this.genesis = previous.genesis();
         this.handover = handover;
         this.terms = terms;
+        // Nobody signs ready for a recovery, so earlier leavers may still have the only copy of some data.
+        // Orderers need none of theirs, since they take the chain from the executors.
+        predecessors = handover.block().isOfRecovery()
+                ? previous.predecessors().withCommittee(previous.ordering())
+                : previous.terms();
         handoverBytes = bytesOfHandoversTo(previous) + handover.encode().length;
         charterHash = handover.charter().hash();
         history = Stream.concat(previous.history().stream(), Stream.of(this)).toList();
@@ -74,6 +80,11 @@ public final class CharteredEpoch extends Epoch {
     @Override
     public Terms terms() {
         return terms;
+    }
+
+    @Override
+    public Terms predecessors() {
+        return predecessors;
     }
 
     @Override

@@ -59,7 +59,7 @@ final class EpochChange {
     Map<String, Object> asJson(boolean withMetrics) {
         Epoch epoch = directory.epoch();
         Terms next = directory.amendment().map(Amendment::terms).orElse(epoch.terms());
-        Terms last = epoch.at(Math.max(Epoch.FIRST_EPOCH, epoch.number() - 1)).terms();
+        Terms last = epoch.predecessors();
         var json = new LinkedHashMap<String, Object>();
         json.put("protocol_version", epoch.version());
         json.put("vacant", vacant());

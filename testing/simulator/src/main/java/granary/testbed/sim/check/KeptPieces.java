@@ -162,13 +162,11 @@ final class KeptPieces implements Observer {
 
     /** The operator of a leaver that says that it has retired may delete its data at any moment. */
     private Stream<SimNode> leavers() {
-        Epoch before = world.epoch().at(Math.max(0, world.epoch().number() - 1));
-        return before.number() == world.epoch().number()
-                ? Stream.empty()
-                : world.epoch().terms().leaversSince(before.terms()).stream()
-                        .filter(seat -> seat.layer() == Layer.STORAGE)
-                        .map(seat -> world.holderOf(before.keyOf(seat)))
-                        .filter(node -> node.role() != Role.RETIRED);
+        Epoch epoch = world.epoch();
+        return epoch.seatsLeft().stream()
+                .filter(seat -> seat.layer() == Layer.STORAGE)
+                .map(seat -> world.holderOf(epoch.predecessors().seat(seat).key()))
+                .filter(node -> node.role() != Role.RETIRED);
     }
 
     private boolean matters(Hash batch) {

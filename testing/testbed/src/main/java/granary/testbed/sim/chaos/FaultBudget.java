@@ -44,7 +44,6 @@ final class FaultBudget implements Observer {
     private int spentOnLeavers(Committee committee) {
         SimWorld world = ledger.world();
         Epoch epoch = world.epoch();
-        Epoch before = epoch.at(Math.max(0, epoch.number() - 1));
         long complete = world.nodes(committee.layer()).stream()
                 .filter(node -> node.isUp()
                         && !isSpent(node)
@@ -53,9 +52,10 @@ final class FaultBudget implements Observer {
                 .count();
         return complete >= committee.liveQuorum()
                 ? 0
-                : (int) epoch.terms().leaversSince(before.terms()).stream()
-                        .filter(seat ->
-                                seat.layer() == committee.layer() && isSpent(world.holderOf(before.keyOf(seat))))
+                : (int) epoch.seatsLeft().stream()
+                        .filter(seat -> seat.layer() == committee.layer()
+                                && isSpent(world.holderOf(
+                                        epoch.predecessors().seat(seat).key())))
                         .count();
     }
 

@@ -13,6 +13,7 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testkit.Slow;
@@ -71,6 +72,33 @@ class UnluckyAmendmentTest {
         deleteAsTheyRetire(world, others);
         world.runUntil(others::isEmpty);
         payers.finish();
+        replayFromGenesis(ledger);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void leaversThatAreStillNeededOutlastTwoRecoveries(int seed) {
+        Simulation ledger = running(seed, NetworkSize.SMALL);
+        ledger.checkers().chain().allowRecoveries();
+        SimWorld world = ledger.world();
+        SimAmendment amendment = ledger.replacing(everySeat(ledger)).begin();
+        do {
+            var _ = ledger.submit(ledger.transfer(0, 1, 1), Simulation.TIMEOUT_MILLIS);
+        } while (!world.reaches(() -> ledger.checkers().chain().tip().epoch() == 1, 20));
+        List<SimNode> oldHolders = amendment.leavers().stream()
+                .filter(node -> node.isIn(Layer.STORAGE))
+                .toList();
+        oldHolders.forEach(SimNode::cutPower);
+        world.runUntil(() ->
+                amendment.newcomers().stream().allMatch(node -> node.epoch().number() == 1));
+
+        for (int recoveries = 0; recoveries < 2; recoveries++) {
+            ledger.ordering().forEach(SimNode::wipe);
+            new SimRecovery(world, 1).carryOut(false);
+        }
+        oldHolders.forEach(SimNode::start);
+
+        deleteLeavers(ledger, amendment);
         replayFromGenesis(ledger);
     }
 
