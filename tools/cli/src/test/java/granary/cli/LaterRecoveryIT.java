@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import granary.localnet.LocalNetwork;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.disk.Folders;
@@ -36,6 +37,17 @@ class LaterRecoveryIT {
             assertThat(granary.offline("amend --recover").done().get("epoch").asLong())
                     .isEqualTo(2);
             granary.run("transfer --from 190 --to 191 --amount 7").done();
+
+            try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
+                network.killAll();
+                for (NodeId node : network.epoch().ordering().seated()) {
+                    Folders.delete(network.dataDir(node));
+                }
+            }
+            assertThat(granary.offline("up").json(ExitCode.UNKNOWN).get("error").asString())
+                    .contains("too many orderers have lost");
+            granary.offline("amend --recover").done();
+            assertThat(granary.run("audit").done().get("ok").asBoolean()).isTrue();
         }
     }
 }

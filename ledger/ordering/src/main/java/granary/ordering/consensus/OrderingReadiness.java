@@ -162,7 +162,7 @@ final class OrderingReadiness {
         long nowMillis = clock.steadyMillis();
         int missing = rollbackCheck.answersMissing();
         if (rollbackCheck.stage() == RollbackCheck.Stage.LOST) {
-            return Optional.of("its disk was lost or is old; it needs answers from " + missing
+            return Optional.of(NodeStatus.LOST_VOTES + "; it needs answers from " + missing
                     + " more orderers that have lost nothing");
         }
         if (rollbackCheck.stage() != RollbackCheck.Stage.PASSED) {

@@ -10,6 +10,9 @@ import java.util.OptionalLong;
  * @param detail for an operator: what it is waiting for, or what is wrong. It is mostly empty when it is ready
  */
 public record NodeStatus(State state, long height, String detail) {
+    /** How the detail begins while an orderer waits for a fence. */
+    public static final String LOST_VOTES = "its disk was lost or is old";
+
     /**
      * A node starts {@code CATCHING_UP}. It becomes {@code REFILLING} at the tip, and {@code READY} once it also has
      * all its history; one that lacks nothing skips the middle state. It goes back whenever it falls behind or finds a

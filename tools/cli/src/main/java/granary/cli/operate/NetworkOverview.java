@@ -1,5 +1,6 @@
 package granary.cli.operate;
 
+import granary.protocol.message.NodeStatus;
 import granary.localnet.NodeReport;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
@@ -58,6 +59,14 @@ final class NetworkOverview {
                 .toList();
     }
 
+    /** Whether too few orderers are left to give a fence to those that have lost their votes. */
+    boolean hasLostOrdering() {
+        long lost = of(Layer.ORDERING)
+                .filter(report -> report.detail().startsWith(NodeStatus.LOST_VOTES))
+                .count();
+        return epoch.ordering().seated().size() - lost < epoch.ordering().quorum();
+    }
+
     boolean isWell(NodeReport report) {
         return report.isReady() && !isBehind(report) && !isConvicted(report);
     }
@@ -87,6 +96,9 @@ final class NetworkOverview {
 
     private String verdict(FaultMargin margin) {
         long spare = margin.faultsToSpare();
+        if (margin.committee().layer() == Layer.ORDERING && hasLostOrdering()) {
+            return "NO QUORUM: too many have lost their data or vote marks. If those are gone, the members must recover";
+        }
         if (!margin.hasQuorum()) {
             int needed = margin.committee().liveQuorum();
             long claimToWork = of(margin.committee().layer())

@@ -40,8 +40,9 @@ final class StartupWatcher {
      * Waits for every node, or failing that for a quorum of each layer. Throws if a node's process ends.
      *
      * @param storageReady whether to wait until the storage nodes are ready, and not only until they work
+     * @return false if waiting is in vain, since ordering needs a recovery
      */
-    static void await(LocalNetwork network, boolean storageReady, Consumer<String> progress)
+    static boolean await(LocalNetwork network, boolean storageReady, Consumer<String> progress)
             throws InterruptedException {
         Instant deadline = Instant.now().plus(LONGEST_WAIT);
         Duration patience = storageReady ? WAIT_FOR_STRAGGLERS.plus(WAIT_FOR_OLD_PROMISES) : WAIT_FOR_STRAGGLERS;
@@ -54,9 +55,13 @@ final class StartupWatcher {
                 }
             }
             if (reports.stream().allMatch(report -> hasStarted(report, storageReady))) {
-                return;
+                return true;
             }
-            List<FaultMargin> margins = new NetworkOverview(network.epoch(), reports).margins();
+            var overview = new NetworkOverview(network.epoch(), reports);
+            if (overview.hasLostOrdering()) {
+                return false;
+            }
+            List<FaultMargin> margins = overview.margins();
             Instant now = Instant.now();
             if (margins.stream().allMatch(FaultMargin::hasQuorum)) {
                 deadline = Collections.min(List.of(deadline, now.plus(patience)));
@@ -68,6 +73,7 @@ final class StartupWatcher {
             }
             Thread.sleep(POLL);
         }
+        return true;
     }
 
     /**

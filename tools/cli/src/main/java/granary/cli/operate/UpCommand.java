@@ -90,7 +90,9 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
             Optional<LocalGateway> gateway =
                     network.isTrial() ? Optional.empty() : Optional.of(new LocalGateway(network.dir()));
             gateway.ifPresent(LocalGateway::start);
-            StartupWatcher.await(network, !resumed || network.isTrial(), common::progress);
+            if (!StartupWatcher.await(network, !resumed || network.isTrial(), common::progress)) {
+                return reportLostOrdering();
+            }
             UpgradeCommand.onLocalNetwork(new DemoLedgerAccess(network), common::progress);
             gateway.ifPresent(LocalGateway::awaitListening);
             common.progress("Sending a first transfer.");
@@ -110,6 +112,19 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
                 "Started %d of this host's nodes: %s. 'up' on a load host waits for the whole network."
                         .formatted(started, network.hosted()));
         return listening ? ExitCode.DONE : ExitCode.UNKNOWN;
+    }
+
+    private int reportLostOrdering() {
+        String why = "too many orderers have lost their data or vote marks";
+        common.print(
+                Map.of("error", why),
+                "The nodes are running, but %s. If those are gone, run:%n%n  ./granary amend --recover%s"
+                        .formatted(why, dirOption()));
+        return ExitCode.UNKNOWN;
+    }
+
+    private String dirOption() {
+        return common.givenDir().map(given -> " --dir " + given).orElse("");
     }
 
     private LocalNetwork create() {
@@ -185,7 +200,7 @@ public final class UpCommand extends BaseCommand implements Callable<Integer> {
     }
 
     private String whatToTry(LocalNetwork network) {
-        String dir = common.givenDir().map(given -> " --dir " + given).orElse("");
+        String dir = dirOption();
         Path genesis = common.givenDir()
                 .orElse(Path.of(".granary"))
                 .resolve(network.genesisFile().getFileName());
