@@ -4,6 +4,10 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
+import granary.protocol.genesis.Terms;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Decision;
 import granary.protocol.chain.Reservations;
@@ -55,6 +59,7 @@ class EpochLinksTest {
 
     private final Map<NodeId, Loopback.Node> hosts = new TreeMap<>();
     private final Map<NodeId, Probe> probes = new TreeMap<>();
+    private UnaryOperator<Terms> members = UnaryOperator.identity();
     private Path dir;
     private Loopback net;
 
@@ -97,6 +102,28 @@ class EpochLinksTest {
                         .membership()
                         .role()
                 == Role.RETIRED);
+    }
+
+    @Test
+    void aClientKeyIsNeverHeardOnceACharterHasReplacedIt() {
+        Signer next = Loopback.key("next");
+        members = terms -> terms.withMember(0, terms.members().getFirst().withClientKey(next.publicKey()));
+        Probe thief = net.client(net.genesis, Loopback.member(0), STAYER);
+        startFounders();
+        Probe stayer = probes.get(STAYER);
+        var heardIn = new ConcurrentSkipListSet<Long>();
+        stayer.onReceive = _ -> heardIn.add(stayer.host.membership().epoch().number());
+        thief.run(() -> keepSending(thief));
+        await(() -> !heardIn.isEmpty());
+
+        var _ = enactReplacement();
+
+        assertThat(Probe.next(thief.disconnected)).isEqualTo(STAYER);
+        Probe owner = net.client(net.genesis, next, STAYER);
+        awaitEpoch(owner, 1);
+        assertThat(heardIn).containsExactly(0L);
+        owner.send(STAYER, FETCH);
+        await(() -> heardIn.contains(1L));
     }
 
     @ParameterizedTest
@@ -187,12 +214,25 @@ class EpochLinksTest {
                 .hasMessageContaining("an address is not signed by its node");
     }
 
+    private static void keepSending(Probe client) {
+        IntStream.range(0, 8).forEach(_ -> client.host.network().send(STAYER, FETCH));
+        client.host.clock().after(1, () -> keepSending(client));
+    }
+
     private Loopback.Node replace() {
+        startFounders();
+        return enactReplacement();
+    }
+
+    private void startFounders() {
         for (NodeId node : net.genesis.nodes()) {
             hosts.put(
                     node, net.start(net.identity(node), stored(node.toString()), net.dataDir(node), DataFolder::open));
             probes.put(node, hosts.get(node).nextIncarnation());
         }
+    }
+
+    private Loopback.Node enactReplacement() {
         Directory given = withAmendment();
         submit(given);
         Loopback.Node newcomer = startNewcomer(given, dir.resolve("new"));
@@ -228,7 +268,7 @@ class EpochLinksTest {
         Directory founding = DirectorySource.of(net.genesis).directory();
         Charter charter = founding.verifier()
                 .charters()
-                .draft(net.genesis.terms().withSeat(SEAT, new Seat(0, NEW_KEY.publicKey())), Long.MAX_VALUE);
+                .draft(members.apply(net.genesis.terms()).withSeat(SEAT, new Seat(0, NEW_KEY.publicKey())), Long.MAX_VALUE);
         return founding.with(Amendment.unsigned(charter)
                         .signedBy(net.genesis, 0, Loopback.member(0))
                         .signedBy(net.genesis, 1, Loopback.member(1)))

@@ -188,9 +188,11 @@ public final class OneChain implements Observer {
         }
     }
 
+    /** A final block that is not of the chain may be served only until its server has the handover that gave it up. */
     private void checkServed(SimProcess from, BlockHeader header) {
+        boolean mayStand = everFinal.contains(header.digest()) && header.epoch() >= from.epoch().number();
         Violation.unless(
-                mayFork || has(header) || everFinal.contains(header.digest()),
+                mayFork || has(header) || mayStand,
                 () -> from + " served a block that is not final: " + header);
     }
 

@@ -147,11 +147,33 @@ class RestoreFromBackupsTest {
     @MethodSource("seeds")
     void nothingIsLostWheneverTheDisksAre(long seed) {
         Simulation ledger = ledgerOf(seed, seed % 2 == 0 ? 4 : 7);
+        loseDisksAndRecover(ledger, 1, true);
+        loseDisksAndRecover(ledger, 2, true);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void twoThirdsMayBeLostInTheFirstEpochWhetherTheRestWereCutOffOrNot(long seed) {
+        loseDisksAndRecover(ledgerOf(seed, seed % 2 == 0 ? 4 : 7), 2, seed % 4 >= 2);
+    }
+
+    @Test
+    void theIntactOrderersChainIsKeptThoughEveryExecutorIsWipedToo() {
+        Simulation ledger = withDisksRestored(4, false);
+        BlockHeader tip = ledger.checkers().chain().tip();
+        ledger.execution().forEach(SimNode::wipe);
+
+        Block opening = new SimRecovery(ledger.world(), 1).carryOut(true);
+
+        assertThat(opening.header().parent()).isEqualTo(tip.digest());
+        assertGoesOnWithItsWholeChain(ledger);
+    }
+
+    private static void loseDisksAndRecover(Simulation ledger, int thirds, boolean cutOff) {
         SimWorld world = ledger.world();
         RandomGenerator random = world.random();
         world.setConditions(SimConditions.ROUGH);
         int faults = world.genesis().ordering().faults();
-        for (int thirds = 1; thirds <= 2; thirds++) {
             Workload load = new Workload(ledger).start(200);
             var nodes = new ArrayList<>(ledger.ordering());
             Collections.shuffle(nodes, random);
@@ -159,7 +181,7 @@ class RestoreFromBackupsTest {
             List<SimDisk.Copy> backups =
                     lost.stream().map(node -> node.disk().copy()).toList();
             awaitProgress(ledger);
-            SimNetwork.Rule isolation = world.links().isolate(nodes.subList(2 * faults + 1, nodes.size()));
+            SimNetwork.Rule isolation = world.links().isolate(cutOff ? nodes.subList(2 * faults + 1, nodes.size()) : List.of());
             awaitProgress(ledger);
             world.runFor(random.nextInt(1500));
             (random.nextBoolean() ? nodes : lost).forEach(SimNode::cutPower);
@@ -176,7 +198,6 @@ class RestoreFromBackupsTest {
 
             recover(ledger);
             load.finish();
-        }
     }
 
     private static Simulation ledgerOf(long seed, int orderers) {

@@ -2,6 +2,7 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.message.OrderingMessage;
 import granary.client.answer.Answer;
 import granary.execution.chain.LogState;
 import granary.execution.chain.LogState.Standing;
@@ -88,8 +89,15 @@ class RestoredOrderersTest {
         assertThat(nextRound().gather(false)).isPresent();
         long finalHeight = ledger.checkers().chain().tip().height();
 
+        SimNetwork.Rule watch = world.links().rewrite(sent -> {
+            assertThat(lost.contains(sent.from()) && sent.carries(OrderingMessage.Cast.class))
+                    .as("a vote from a lost disk")
+                    .isFalse();
+            return sent.message();
+        });
         ledger.start();
         world.runFor(10_000);
+        watch.lift();
         assertThat(ledger.ordering()).allMatch(orderer -> orderer.height() <= finalHeight);
 
         ledger.ordering().forEach(SimNode::crash);
