@@ -29,10 +29,14 @@ public record RecoveryPlan(Adoption adoption, List<Signed<LogReport>> reports, C
     /** Whether the reports fall short of proving that nothing saved is lost, however f executors lie. */
     public boolean isForced() {
         List<LogReport> said = reports.stream().map(Signed::statement).toList();
-        boolean repeats = said.stream().anyMatch(report -> report.adoptedRound() > 0);
         return !said.stream()
                 .allMatch(report -> report.whole()
-                        && (repeats || report.base().equals(said.getFirst().base())));
+                        && (repeatsARound() || report.base().equals(said.getFirst().base())));
+    }
+
+    /** Whether its block is that of an earlier round's plan, which may have been forced. */
+    public boolean repeatsARound() {
+        return reports.stream().anyMatch(report -> report.statement().adoptedRound() > 0);
     }
 
     public RecoveryPlan signedBy(Epoch present, int member, Signer governanceKey) {

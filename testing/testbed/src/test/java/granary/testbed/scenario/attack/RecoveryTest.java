@@ -2,6 +2,8 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.member.charter.RecoveryDraft;
+import granary.member.charter.AmendmentDraft;
 import granary.client.answer.Answer;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
@@ -299,6 +301,27 @@ class RecoveryTest {
         recovery.carryOut(true);
 
         assertGoesOn();
+    }
+
+    @Test
+    void aPlanThatRepeatsAForcedOneClaimsNoProof() {
+        wipeOrdering();
+        ledger.execution().getFirst().wipe();
+        ledger.execution().getLast().crash();
+        var first = new SimRecovery(world, 1);
+        RecoveryPlan forced = first.gather(true).orElseThrow();
+        first.submit(forced, executors.subList(1, 2));
+        ledger.start();
+        world.runFor(1000);
+        var second = new SimRecovery(world, 2);
+        RecoveryPlan repeat = second.gather(false).orElseThrow();
+        var charter = new AmendmentDraft(world.verifier(), new SimAmendment(world).signed(), List.of());
+
+        assertThat(forced.isForced()).isTrue();
+        assertThat(repeat.adoption().block()).isEqualTo(forced.adoption().block());
+        assertThat(new RecoveryDraft(charter, second.stop(), repeat).inWords())
+                .contains("only as safe as the earlier plan")
+                .doesNotContain("reports prove");
     }
 
     @Test
