@@ -4,10 +4,6 @@ import static granary.runtime.Loopback.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
-import granary.protocol.genesis.Terms;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Decision;
 import granary.protocol.chain.Reservations;
@@ -25,6 +21,7 @@ import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
+import granary.protocol.genesis.Terms;
 import granary.protocol.membership.Address;
 import granary.protocol.membership.Directory;
 import granary.protocol.message.Message;
@@ -39,6 +36,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -268,7 +268,9 @@ class EpochLinksTest {
         Directory founding = DirectorySource.of(net.genesis).directory();
         Charter charter = founding.verifier()
                 .charters()
-                .draft(members.apply(net.genesis.terms()).withSeat(SEAT, new Seat(0, NEW_KEY.publicKey())), Long.MAX_VALUE);
+                .draft(
+                        members.apply(net.genesis.terms()).withSeat(SEAT, new Seat(0, NEW_KEY.publicKey())),
+                        Long.MAX_VALUE);
         return founding.with(Amendment.unsigned(charter)
                         .signedBy(net.genesis, 0, Loopback.member(0))
                         .signedBy(net.genesis, 1, Loopback.member(1)))

@@ -31,7 +31,8 @@ public record RecoveryPlan(Adoption adoption, List<Signed<LogReport>> reports, C
         List<LogReport> said = reports.stream().map(Signed::statement).toList();
         return !said.stream()
                 .allMatch(report -> report.whole()
-                        && (repeatsARound() || report.base().equals(said.getFirst().base())));
+                        && (repeatsARound()
+                                || report.base().equals(said.getFirst().base())));
     }
 
     /** Whether its block is that of an earlier round's plan, which may have been forced. */

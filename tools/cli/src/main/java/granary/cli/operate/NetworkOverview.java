@@ -1,12 +1,12 @@
 package granary.cli.operate;
 
-import granary.protocol.message.NodeStatus;
 import granary.localnet.NodeReport;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.FaultMargin;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.NodeStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;

@@ -180,8 +180,8 @@ public record RecoveryDraft(
                     plan.isForced()
                             ? "WARNING: it is FORCED. Their reports do not prove that no saved transfer is lost. Compare your own receipts."
                             : plan.repeatsARound()
-                            ? "It is only as safe as the earlier plan that it repeats. If that one was FORCED, compare your own receipts."
-                            : "Their reports prove that no saved transfer is lost.");
+                                    ? "It is only as safe as the earlier plan that it repeats. If that one was FORCED, compare your own receipts."
+                                    : "Their reports prove that no saved transfer is lost.");
             amendment = block.amendment().orElseThrow();
             if (block.nonces().isEmpty() || !amendment.equals(charter.amendment())) {
                 lines.add(

@@ -190,10 +190,10 @@ public final class OneChain implements Observer {
 
     /** A final block that is not of the chain may be served only until its server has the handover that gave it up. */
     private void checkServed(SimProcess from, BlockHeader header) {
-        boolean mayStand = everFinal.contains(header.digest()) && header.epoch() >= from.epoch().number();
+        boolean mayStand = everFinal.contains(header.digest())
+                && header.epoch() >= from.epoch().number();
         Violation.unless(
-                mayFork || has(header) || mayStand,
-                () -> from + " served a block that is not final: " + header);
+                mayFork || has(header) || mayStand, () -> from + " served a block that is not final: " + header);
     }
 
     private void finalizeUpTo(Block last) {

@@ -2,9 +2,9 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.member.charter.RecoveryDraft;
-import granary.member.charter.AmendmentDraft;
 import granary.client.answer.Answer;
+import granary.member.charter.AmendmentDraft;
+import granary.member.charter.RecoveryDraft;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;

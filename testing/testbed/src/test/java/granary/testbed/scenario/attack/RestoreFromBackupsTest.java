@@ -174,30 +174,31 @@ class RestoreFromBackupsTest {
         RandomGenerator random = world.random();
         world.setConditions(SimConditions.ROUGH);
         int faults = world.genesis().ordering().faults();
-            Workload load = new Workload(ledger).start(200);
-            var nodes = new ArrayList<>(ledger.ordering());
-            Collections.shuffle(nodes, random);
-            List<SimNode> lost = nodes.subList(0, thirds * faults + 1 + random.nextInt(faults));
-            List<SimDisk.Copy> backups =
-                    lost.stream().map(node -> node.disk().copy()).toList();
-            awaitProgress(ledger);
-            SimNetwork.Rule isolation = world.links().isolate(cutOff ? nodes.subList(2 * faults + 1, nodes.size()) : List.of());
-            awaitProgress(ledger);
-            world.runFor(random.nextInt(1500));
-            (random.nextBoolean() ? nodes : lost).forEach(SimNode::cutPower);
-            for (int i = 0; i < lost.size(); i++) {
-                lost.get(i).replaceDisk(random.nextBoolean() ? backups.get(i) : SimDisk.Copy.EMPTY);
-                if (random.nextBoolean()) {
-                    lost.get(i).voteMark().replace(null);
-                }
+        Workload load = new Workload(ledger).start(200);
+        var nodes = new ArrayList<>(ledger.ordering());
+        Collections.shuffle(nodes, random);
+        List<SimNode> lost = nodes.subList(0, thirds * faults + 1 + random.nextInt(faults));
+        List<SimDisk.Copy> backups =
+                lost.stream().map(node -> node.disk().copy()).toList();
+        awaitProgress(ledger);
+        SimNetwork.Rule isolation =
+                world.links().isolate(cutOff ? nodes.subList(2 * faults + 1, nodes.size()) : List.of());
+        awaitProgress(ledger);
+        world.runFor(random.nextInt(1500));
+        (random.nextBoolean() ? nodes : lost).forEach(SimNode::cutPower);
+        for (int i = 0; i < lost.size(); i++) {
+            lost.get(i).replaceDisk(random.nextBoolean() ? backups.get(i) : SimDisk.Copy.EMPTY);
+            if (random.nextBoolean()) {
+                lost.get(i).voteMark().replace(null);
             }
-            ledger.start();
-            world.runFor(random.nextInt(3000));
-            isolation.lift();
-            load.stop();
+        }
+        ledger.start();
+        world.runFor(random.nextInt(3000));
+        isolation.lift();
+        load.stop();
 
-            recover(ledger);
-            load.finish();
+        recover(ledger);
+        load.finish();
     }
 
     private static Simulation ledgerOf(long seed, int orderers) {

@@ -2,7 +2,6 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.protocol.message.OrderingMessage;
 import granary.client.answer.Answer;
 import granary.execution.chain.LogState;
 import granary.execution.chain.LogState.Standing;
@@ -11,6 +10,7 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.OrderingMessage;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
