@@ -102,6 +102,8 @@ public final class CharterCommand extends BaseCommand {
         public Integer call() {
             MemberFolder folder = MemberFolder.open(common.dir());
             UserFiles.requireWritable(out);
+            // An applicant's folder learns here of the charter that admitted it. Any other needs no network.
+            LedgerAccess.open(common.dir()).close();
             var newcomer = new Newcomer(seat, folder.memberNumber(), folder.newNodeAt(HostAndPort.parse(address)));
             newcomer.write(out, folder.epoch());
             String key = newcomer.address().key().toString();
