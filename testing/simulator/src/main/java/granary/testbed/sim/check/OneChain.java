@@ -110,6 +110,10 @@ public final class OneChain implements Observer {
         mayRecover = true;
     }
 
+    boolean mayRecover() {
+        return mayRecover;
+    }
+
     boolean mayFork() {
         return mayFork;
     }

@@ -97,7 +97,9 @@ final class TruthfulReadiness implements Observer {
                 () -> node + " is ready at height " + node.height() + ", yet the tip was " + heardOf
                         + " when it started");
         if (wiped.remove(node) && node.isIn(Layer.ORDERING) && !node.disk().hasRot()) {
-            checkHoldsChain(chain, node, heardOf);
+            // Where a recovery may give up final blocks, those that nobody has attested are not yet of the chain.
+            long known = chain.mayRecover() ? Math.min(heardOf, chain.tip().height()) : heardOf;
+            checkHoldsChain(chain, node, known);
         }
         if (node.isIn(Layer.STORAGE) && !node.disk().hasRot()) {
             checkHoldsPromises(node);
