@@ -1274,9 +1274,10 @@ A second reader found this as strict. Before it stops wiped orderers for their r
 
 `scripts/examine` is deleted, since `nemesis` makes its checks. That is weaker in one way: a full-size campaign is now judged only by `granary check`, which shares code with the ledger.
 No second reader has checked this yet. Before it stops wiped orderers for their reports, `nemesis` now waits until they are in the present epoch, as the survey demands. It waited only for their ports. The limit is unchanged.
+
 ## Members and observers
 
-No second reader has checked these yet.
+A second reader found both as strict. Only simulated links were tested for the second, so `EpochLinksTest` now has a replaced key send throughout a handover.
 
 - `AmendmentsTest` demanded `unsupported` for observers and new client keys. It now demands that they pass, and that their misuses are refused.
 - The simulator's links delivered a retired client key's messages until they closed, and seed 1007 blamed an honest client for that. Simulated and real links now both stop at once.
@@ -1288,7 +1289,13 @@ The spare's window grew from 16,384 to 28,672, and a block's weight now follows 
 fills the window with two blocks. `BlockBudgetTest` checks a block's cap at four capacities. The simulator's `KeptReservations` has the new rule, in its own arithmetic.
 ## The joint recovery
 
-It was replaced by [a change of epoch](epoch-recovery.md). No second reader has checked this table yet.
+It was replaced by [a change of epoch](epoch-recovery.md). A second reader compared the tests before and after, but went only by the names of `InterruptedRecoveryTest`'s and `RestoredFolderReportTest`'s cases.
+Four things were weaker, apart from the promise that is gone. All four are mended, and the product passed unchanged.
+
+- With `allowRecoveries`, an orderer could serve a block that was given up, for ever. `OneChain` now forbids that once it has the handover.
+- Two thirds of the disks were lost only in epoch 1, and only with the rest cut off. `twoThirdsMayBeLostInTheFirstEpoch…` has the old sweep's other cases, on the same 30 seeds.
+- With more than f intact orderers, the old recovery needed no executor's log. `theIntactOrderersChainIsKept…` wipes them all, and demands the whole chain. That now takes `--force`.
+- "Below the last block" would pass orderers that voted after an abandoned recovery. The test now forbids any vote from a lost disk.
 
 | Deleted or changed | Now |
 |---|---|
@@ -1302,7 +1309,7 @@ It was replaced by [a change of epoch](epoch-recovery.md). No second reader has 
 | `AllOrderersWipedTest`, `RestoredOrderersTest`, `OrderingFailuresIT`, `CeremonyIT` | The same faults, with the new steps. The fork of `OrderingFailuresIT` is now recovered from too. After an abandoned recovery, orderers may be below the last block, since they no longer jump to it |
 | `GivenUpBranchTest`'s second case | A late executor can no longer cause a rival branch, so orderers now grow one above a second stop's base |
 - A chunk's parts shrank from 1 MiB to 64 KiB. The liars of `KeptRegisterTest.teacherThatLeavesOutARecordIsBlamedAndPassedBy` and `KeyLogRecoveryTest.aWipedExecutorRunsWithTheWindowsPagesAndThenFillsInTheRestDespiteALiar` forged only answers of one part, and so told no lie. They now join the parts and tell the same lie, under the same assertions. `CatchUpTest.answerThatIsTooLongForOnePartIsSentWholeInSeveral` computes its number of parts, which was 2.
-- `AmendmentsTest` demanded that a node refuse the next version as `unsupported`. A node now keeps that amendment and is never ready, which `MembershipTest` demands. `AmendmentDraftTest` demands the refusal of a signer.
+- `AmendmentsTest` demanded that a node refuse the next version as `unsupported`. A node now keeps that amendment and is never ready, which `MembershipTest` demands. `AmendmentDraftTest` demands the refusal of a signer. A second reader found this as strict: the charter is never enactable, and no layer or client enters that version.
 - The callers of `nemesis` now ask for `handovers=true`, so its check of receipts with genesis alone judges the same files as before.
 
 An orderer's closed volumes are now in files. `TruthfulReadiness` still demands every block of a ready orderer on its disk, and now also looks in the durable files that its database lists.
@@ -1320,3 +1327,6 @@ A holder that has lost pieces now [signs once it is at the tip](packs.md). Three
 
 Seed 1145 of the small chaos runs failed, because an orderer that counted as honest again still had the switch `censor` of the leaver in its seat, and sent a vote that it had not synced.
 `MovingLiar` now clears all of a seat's switches as it gives the seat back. No checker, limit or draw changed.
+## A ready orderer above the attested chain
+
+Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. No second reader has checked this yet.
