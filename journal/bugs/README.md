@@ -335,6 +335,10 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B1060](B1060-spare-in-debt.md) | A lowered capacity could hold up reserved batches | fixed |
 | [B1120](B1120-ready-before-listing-files.md) | An orderer said that it was ready before it had looked for its files | fixed |
 | [B1040](B1040.md) | A chunk waited a whole timeout for each silent peer | fixed |
+| [B1160](B1160-recovery-retires-needed-leavers.md) | A recovery retired leavers that still had the only pieces | fixed |
+| [B1161](B1161-up-waits-for-lost-orderers.md) | `up` waited for orderers that could never come back | fixed |
+| [B1162](B1162-repeated-plan-claims-a-proof.md) | A plan that repeated a forced one was called proven | fixed |
+| [B1163](B1163-new-member-cannot-offer-a-node.md) | A new member was told that it was none | fixed |
 
 ## What the fixes cost together
 
