@@ -18,3 +18,53 @@ One rule, `Capacity.scaled`, grows a window in proportion to a capacity above 70
 | | Four such pieces fill a link. The disperser then waited for the next tick, or skipped a holder | It looks again after 4 ms. A client likewise paces its parcels |
 | | Four signing threads, and one check of receipts at a time | A thread for each core, and 16 large proofs at once under a known seal |
 | 70,000 | The benchmark's capacity, and its warm-up of at most 40,000 | Both follow its rate |
+
+## Every run
+
+All were on 4/4/4, on a quiet machine of 32 virtual AMD EPYC cores with only AVX2, with 2 million accounts and Zipf traffic unless the row says otherwise. Each is **a single run**, since the machine was scarce.
+Every transfer was answered and checked, with no violation. `6fe30151` has the scaled windows, the dispersers' reports and [the executors' pipeline](executor-pipeline.md). `06abf217` adds the table's last four rows.
+
+| Commit | Offered a second | Result | Cores: storage, execution, clients |
+|---|---|---|---|
+| `6fe30151` | Shared: 150,000 for 16 s, then 250,000 for 16 | Behind from the start. 144,775 saved over the run; worst p99 21.1 s | 3.7, 9.9, 6.4 |
+| `06abf217` | The same | A p99 of 499 ms at 150,000, and then 118,000 to 208,000. 162,972 over the run; 13.3 s | 3.6, 10.0, 4.2 |
+| `6fe30151` | Each, keyed: 90,000, then 150,000 | A p99 of 523 ms at 90,000. 90,649 over the run; 16.4 s | 3.6, 12.1, 7.6 |
+| `06abf217` | The same | 465 ms. 88,828; 17.3 s | 2.6, 10.7, 6.4 |
+| `06abf217` | Shared, one member: 100,000 for 20 s | Median 223 ms; worst p99 376 ms | 2.2, 5.2, 1.1 |
+| `3b17c5a9` | Each, keyed, 20 million accounts, uniform: 70,000 for 120 s | 270 ms; 515 ms | 3.7, 10.8, 4.8 |
+| `3b17c5a9` | Shared, uniform, a capacity of 170,000: 40,000, and 30 members dump 100,000 each | 128,000 to 182,000 saved. The other members' worst p99 was 2.7 s | 3.5, 10.5, 5.6 |
+
+| The ways in, with 10,000 accounts | `295c9787` | `3b17c5a9` |
+|---|---:|---:|
+| `pay` of 240,000 rows, at a capacity of 300,000; of one row | 22.5 s; 1.45 s | 13.6 s; 1.52 s |
+| Single payments a second from 2,048 callers; the gateway's µs for each | 7,115; 850 | 8,083; 736 |
+| Bulks of 100 from 256 callers; from 8 | 24,456; 3,769 | 29,934; 3,691 |
+
+## What each change gained
+
+The changes were timed in groups, so each is known only by its own counter.
+
+| Change | Counter, in the first two runs | Before | After |
+|---|---|---:|---:|
+| Forwarding every piece | Batches that executors had not prefetched | 15,847 | 950 |
+| Waiting for room | Pieces repaired; messages dropped | 74; 15 | 13; 0 |
+| A holder's heap, scaled | Cores of its collector | 0.24 | 0.01 |
+| A body is encoded and hashed once, where a keyed one was hashed three times and parsed twice | Cores of the signing threads, at a tenth more transfers | 1.20 | 0.92 |
+| The benchmark's young generation, and compressed pointers, which a machine of 128 GB had lost | Seconds in pauses | 14.7 | 5.6 |
+
+Not timed at all: checking proofs side by side, reviewing only late parcels, gathering the benchmark's rows for 19 ms, and the gateway's lesser inlining.
+
+## How far from the roofline
+
+| µs a transfer | Now | Floor, estimated | What the rest is |
+|---|---:|---:|---|
+| One client, shared signatures | 11 | 3 | Its one event loop takes 4.8, so it would be full at 200,000 a second |
+| 45 clients, a signature and a key each | 69 | 25 | The native signature and its key were a quarter of a profile, and waking threads an eighth. The rest is flat |
+| Four holders: shared; each | 22; 53 | 8; 20 | TLS, and writing each piece twice |
+
+- **Shared signatures stop at the executors' serial steps,** with a third of the cores idle.
+- **150,000 a second with a signature each does not fit this machine.** All three layers and the clients took 280 µs a transfer, which would be 42 cores. Batch signing by hand would save some, but would not run in constant time.
+- **`pay` is far from 5 s.** About 4 s pass outside paying: the start, parsing, look-ups and the tally. Marking the file's pairs takes 4 more, and weighs as much as its rows, which take 5. A third of its processor
+  time is the optimising compiler. Sorting rows by payer, to share signatures, was dropped on paper: the paths would take a row over one unit of weight.
+- **Under overload the benchmark's own collector pauses for up to 0.5 s,** since its 45 clients share one heap. Those pauses count in the light members' waits.
+- The benchmark keeps 77 bytes for each row, and its checker about 110 more. The run with 20 million accounts peaked at 11 GB, read its balances in 30 s, and was checked in 24.

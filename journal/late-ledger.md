@@ -31,6 +31,8 @@ The disperser follows the chain anyway, and sends each client one `Ordered` for 
 Only the third row delays a copy, and it needs a lag that the bound does not allow for. One lying executor cannot fake that: the lagging seal must come at least 2δ after a quorum began to watch, so an honest
 executor would have sent it sooner. In those 8 s a false report costs one more deadline, or the lag and two deadlines if it names a height that does not exist yet. The send window is narrow for the same 8 s.
 
+With `sim --load 15000 --links 40:500 --sites 3 --loss 0.1 --duration 8 --weight 8 --seed 101`, 21 kept attacks then had worst p99s of 385 to 3,451 ms. The worst had been 3,860, and other changes came between.
+
 ## Wrong guesses
 
 1. **Staying seemed always cheaper.** With all executors paused for 1.5 s there is no seal to show a lag, so every parcel was sent twice. `NoCliffTest` then dispersed 1.136 times the transactions' bytes,
