@@ -38,7 +38,6 @@ public final class SendWindow {
     private final long narrowest;
     private final long periodMillis;
     private long narrowedMillis = LedgerClock.NEVER;
-    private long halvedMillis = LedgerClock.NEVER;
     private long weight;
     private long period;
     private long answeredInPeriod;
@@ -75,24 +74,12 @@ public final class SendWindow {
         narrowedMillis = clock.steadyMillis();
     }
 
-    /**
-     * Narrow windows together still hold more than the spare's window, which would keep the shortcut shut for as long as members
-     * have backlogs. Halved ones do not. They widen again as soon as the executors' lag is gone.
-     */
-    void halve() {
-        halvedMillis = clock.steadyMillis();
-    }
-
     boolean isFull() {
         turnPeriod();
+        long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
         long narrow = narrowest + answeredOnAverage;
         long wide = reserved + Math.max(answeredBefore, answeredInPeriod);
-        long limit = Math.min(widened(narrow, wide, narrowedMillis), widened(Math.ceilDiv(narrow, 2), wide, halvedMillis));
-        return weight >= Math.min(widest, limit);
-    }
-
-    private long widened(long from, long to, long sinceMillis) {
-        return from + (to - from) * Math.min(WIDENING_MILLIS, clock.steadyMillis() - sinceMillis) / WIDENING_MILLIS;
+        return weight >= Math.min(widest, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
     }
 
     void add(int added) {

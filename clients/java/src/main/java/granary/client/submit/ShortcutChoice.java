@@ -123,16 +123,12 @@ final class ShortcutChoice {
         overloadedMillis = atMillis;
     }
 
-    boolean isOverloaded(long nowMillis) {
-        return nowMillis - overloadedMillis < SendWindow.WIDENING_MILLIS;
-    }
-
     /**
      * Whether an overdue parcel is most likely in the queue of overloaded executors, which a copy would only lengthen.
      */
     boolean awaitsExecution(Parcel parcel, long nowMillis) {
         return isReported(parcel, nowMillis)
-                && isOverloaded(nowMillis)
+                && nowMillis - overloadedMillis < SendWindow.WIDENING_MILLIS
                 && !hasWaitedInVain(parcel, nowMillis);
     }
 

@@ -334,9 +334,6 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
             window.narrow();
             shortcut.onCongestion(clock.steadyMillis());
         }
-        if (executionLags() && shortcut.isOverloaded(clock.steadyMillis())) {
-            window.halve();
-        }
     }
 
     private boolean executionLags() {
