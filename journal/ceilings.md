@@ -33,6 +33,12 @@ Every transfer was answered and checked, with no violation. `6fe30151` has the s
 | `06abf217` | Shared, one member: 100,000 for 20 s | Median 223 ms; worst p99 376 ms | 2.2, 5.2, 1.1 |
 | `3b17c5a9` | Each, keyed, 20 million accounts, uniform: 70,000 for 120 s | 270 ms; 515 ms | 3.7, 10.8, 4.8 |
 | `3b17c5a9` | Shared, uniform, a capacity of 170,000: 40,000, and 30 members dump 100,000 each | 128,000 to 182,000 saved. The other members' worst p99 was 2.7 s | 3.5, 10.5, 5.6 |
+| `4dd38cfd` | Shared: 170,000 for 30 s, with 340,000 for 4 | 160,782 over the run; 21.8 s. The host was busy | 4.2, 10.7, 5.7 |
+| That with [halved windows](late-ledger.md#wrong-guesses) | The same | 153,732; 16.7 s. For 8 s it saved 229,000 to 244,000 | 2.9, 9.0, 4.5 |
+| The same | Shared: 170,000 for 120 s | 583 ms; 12.8 s. It stalled four times, and had a p99 under 420 ms before and between them | 3.8, 9.7, 3.9 |
+| The same | Each, keyed: 95,000 for 120 s | 257 ms; 3.6 s. The p99 was under 425 ms for 85 s, and again 20 s after a stall began | 4.0, 10.5, 5.7 |
+
+Halving acts only after an overload has begun. The stalls are most likely the one disk that all twelve nodes share. In the shared run a holder's pieces took 127 ms to sync on average, against 14 in the keyed one, and 320 views timed out.
 
 | The ways in, with 10,000 accounts | `295c9787` | `3b17c5a9` |
 |---|---:|---:|
@@ -67,4 +73,4 @@ Not timed at all: checking proofs side by side, reviewing only late parcels, gat
 - **`pay` is far from 5 s.** About 4 s pass outside paying: the start, parsing, look-ups and the tally. Marking the file's pairs takes 4 more, and weighs as much as its rows, which take 5. A third of its processor
   time is the optimising compiler. Sorting rows by payer, to share signatures, was dropped on paper: the paths would take a row over one unit of weight.
 - **Under overload the benchmark's own collector pauses for up to 0.5 s,** since its 45 clients share one heap. Those pauses count in the light members' waits.
-- The benchmark keeps 77 bytes for each row, and its checker about 110 more. The run with 20 million accounts peaked at 11 GB, read its balances in 30 s, and was checked in 24.
+- The benchmark keeps 77 bytes for each row, and its checker about 110 more. The run with 20 million accounts peaked at 11 GB, read its balances in 30 s, and was checked in 24. The one with 20 million rows took 13 GB and 43 s. Thirty million rows were not tried.

@@ -39,6 +39,8 @@ With `sim --load 15000 --links 40:500 --sites 3 --loss 0.1 --duration 8 --weight
    where it allows 1.1. The fourth row ended that.
 2. **The spare's window of 16,384 hid the lag.** At 40,000 a second it is full after 410 ms, before a lag of 525 ms can show. Parcels then waited unordered, and so unreported. It is now 28,672.
    The bound goes by the shared window of 32,768, which is unchanged. But a flood of the spare can now queue that much more ahead of everybody, if the executors cannot run it.
+3. **Halving the narrow send windows seemed a way back under a lasting backlog,** since together they exceed the spare's window. In the simulator, 50,000 a second were offered and all holders paused for 1.5 s.
+   From 8 to 14 s, own lanes still carried 96% of what was saved, against all of it, and 44,900 were saved a second, against 58,200. The commit "Halve send windows while executors are overloaded" has it, and was reverted.
 
 ## What is left
 
