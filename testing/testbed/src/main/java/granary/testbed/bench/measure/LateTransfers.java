@@ -92,6 +92,17 @@ public final class LateTransfers {
                 .formatted(perMillion(), all().rejected);
     }
 
+    /** Two counts are equal if they report the same. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof LateTransfers that && json().equals(that.json());
+    }
+
+    @Override
+    public int hashCode() {
+        return json().hashCode();
+    }
+
     private Tally all() {
         return Tally.sumOf(bySecond());
     }
