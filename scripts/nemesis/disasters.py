@@ -62,3 +62,4 @@ class Disasters:
         self.demand("wiped orderers start", lambda: all(network.ask_operator_port(node, "/ready")[0] for node in self.orderers))
         code, printed = network.granary("amend", "--recover")
         self.recorder.note("step", check="disaster-loses-nothing", story="recovery", what="amend --recover", got=code, lawful=[0], evidence=str(printed)[:500])
+        self.recorder.say("epoch", number=printed.get("epoch"), seats=[])

@@ -35,11 +35,20 @@ class DiskFaults:
         if len(self.copies[node]) > 3:
             shutil.rmtree(self.copies[node].pop(1))
 
+    def note_spoiled(self, node, file):
+        self.recorder.note("file-damage", node=node, file=str(file))
+        if file.exists():
+            self.spoiled.add((file, file.read_bytes()))
+
+    def still_spoiled(self, node):
+        return [file for file, content in list(self.spoiled) if file.is_relative_to(self.data(node)) and file.exists() and file.read_bytes() == content]
+
     def inspect(self, node, when="killed"):
         before = disks.fingerprint(self.data(node))
         code, printed = self.network.granary("inspect", node)
+        unbroken = {kind: sum(int(file.name) == index for index, file in enumerate(files)) for kind, files in disks.closed_files(self.data(node)).items()}
         self.recorder.note("inspect", node=node, when=when, lost=self.lost.get(node), code=code, printed=printed,
-                           changed=disks.fingerprint(self.data(node)) != before)
+                           changed=disks.fingerprint(self.data(node)) != before, volumes=unbroken, spoiled=list(map(str, self.still_spoiled(node))))
         return printed
 
     def set_aside(self, node):
@@ -74,6 +83,8 @@ class DiskFaults:
             file, detail = disks.damage(data, dice)
             if file and file.suffix in disks.LAZILY_READ:
                 self.lost[node] = "hidden damage"
+            elif file and file.name.isdigit():
+                self.note_spoiled(node, file)
         elif how == "late mount":
             self.mount_late(node, dice)
         elif how == "wipe":

@@ -28,6 +28,18 @@ def files_under(folder):
     return sorted(file for file in folder.rglob("*") if file.is_file())
 
 
+def closed_files(data: Path) -> dict[str, list[Path]]:
+    """The files of closed history, by their kind and in the order of their numbers."""
+    return {kind.name: sorted((file for file in kind.glob("*/*") if file.name.isdigit()), key=lambda file: int(file.name)) for kind in sorted(data.glob("files/*"))}
+
+
+def flip_bit(file: Path, dice: Random) -> None:
+    """It writes in place, so a node that has the file open reads the damage."""
+    at = dice.randrange(file.stat().st_size)
+    with open(file, "r+b") as opened:
+        os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, at)[0] ^ 1 << dice.randrange(8)]), at)
+
+
 def fingerprint(folder):
     return hashlib.sha256(repr([(file, hashlib.sha256(file.read_bytes()).digest()) for file in files_under(folder)]).encode()).hexdigest()
 
@@ -39,8 +51,8 @@ def damage(folder: Path, dice: Random) -> tuple[Path | None, str]:
         return None, "nothing"
     kinds = {}
     for file in files:
-        kinds.setdefault(file.suffix or file.name.split("-")[0], []).append(file)
-    kind = dice.choices(list(kinds), [3 if kind in ("MANIFEST", ".log") else 1 for kind in kinds])[0]
+        kinds.setdefault("closed" if file.name.isdigit() else file.suffix or file.name.split("-")[0], []).append(file)
+    kind = dice.choices(list(kinds), [3 if kind in ("MANIFEST", ".log", "closed") else 1 for kind in kinds])[0]
     file, how = dice.choice(kinds[kind]), dice.choice(["delete", "cut", "cut", "flip a bit", "flip a bit", "overwrite"])
     content = file.read_bytes()
     size = len(content)

@@ -9,6 +9,7 @@ LOSS = "lost its disk|older than|rolled back"
 SECONDS_TO_REWRITE_MARK = 10
 # A newcomer starts as a node that has lost its disk, and truly has no mark.
 NEWCOMERS_FOLDER = r"\.[0-9a-f]{12}/mark/"
+FILE_DAMAGE = r"WARN.* (A part of closed history is damaged or missing|the file of .* is damaged; check the disk)"
 OLD_MARK = r"WARN the vote mark \S+ is missing, damaged or old, "
 
 
@@ -45,8 +46,10 @@ class NodeJudge:
 
     def met_full_disk(self, name, started):
         """A full disk explains the errors of the process that met it, and not those of a later one."""
-        ended = min((end for end in self.ends[name] if end > started), default=float("inf"))
-        return any(filled == name and started <= when <= ended for filled, when in self.fillings)
+        return any(filled == name and started <= when <= self.end_of(name, started) for filled, when in self.fillings)
+
+    def end_of(self, name, started):
+        return min((end for end in self.ends[name] if end > started), default=float("inf"))
 
     def waits(self):
         events = self.events
@@ -83,6 +86,9 @@ class NodeJudge:
             elif re.search(OLD_MARK, line):
                 is_new = not event.get("started") and re.search(NEWCOMERS_FOLDER, line)
                 self.check("no-false-loss", is_new or self.mark_went_back(name, event.get("started") or event["done"]), name, line)
+            elif re.search(FILE_DAMAGE, line):
+                ended = self.end_of(name, event.get("started", 0))
+                self.check("no-false-loss", any(it["node"] == name and it["done"] < ended for it in events["file-damage"]), name, line)
             elif "damaged" in line:
                 self.check("no-false-loss", harms[-1:] == ["damage"], name, line)
             elif re.search(LOSS, line):
@@ -91,20 +97,33 @@ class NodeJudge:
                 has_cause = self.met_full_disk(name, event.get("started", 0)) or harms[-1:] == ["damage"]
                 self.check("clean-logs", not re.search("ERROR|Exception|Error", line) or has_cause and not re.search(BUGS, line), name, line)
 
+    def audited(self, field):
+        return max((event["printed"].get(field, 0) for event in self.events["audit"]), default=0)
+
+    def batches_above(self, packed_height):
+        """A holder whose packs end below the open blocks must have all the pieces in its database."""
+        for event in self.events["open-blocks"]:
+            if packed_height >= event["above"]:
+                return sum(event["batches"][packed_height - event["above"]:])
+        return self.audited("batches")
+
     def disks(self):
-        batches = max((event["printed"].get("batches", 0) - event["printed"].get("void_batches", 0) for event in self.events["audit"]), default=0)
-        ordered = max((event["printed"].get("batches", 0) for event in self.events["audit"]), default=0)
-        ordered += sum(event.get("most_given_up", 0) for event in self.events["disaster"])
+        given_up = sum(event.get("most_given_up", 0) for event in self.events["disaster"])
+        volume_blocks = max((event["blocks"] for event in self.events["volumes"]), default=0)
         for event in self.events["inspect"]:
             node, printed = event["node"], event["printed"]
-            self.check("inspect-is-harmless", not event["changed"] and (event["code"] == 0 or event["lost"] not in (None, "late mount")), event)
-            if event["when"] == "at the end" and event["code"] == 0 and node not in self.liars:
+            spoiled, filed = event.get("spoiled", []), {kind: count * volume_blocks for kind, count in event.get("volumes", {}).items()}
+            is_true = event["code"] == bool(spoiled) and len(printed.get("damage", [])) >= len(spoiled) and not printed.get("unreadable")
+            self.check("inspect-is-harmless", not event["changed"] and (is_true or event["lost"] not in (None, "late mount")), event)
+            if event["when"] == "at the end" and is_true and node not in self.liars:
                 tables = {name: table["records"] for name, table in printed["tables"].items()}
                 if printed["layer"] == "ordering":
-                    self.check("ready-is-whole", tables["final_blocks"] == printed["height"], node, tables, "at height", printed["height"])
+                    is_whole = printed["height"] - filed.get("chain", 0) <= tables["final_blocks"] <= printed["height"]
+                    self.check("ready-is-whole", is_whole and not printed["blocks_missing"], node, tables, filed, "at height", printed["height"])
                 elif printed["layer"] == "storage":
-                    self.check("ready-is-whole", tables["pieces"] + printed["pieces_missing"] >= batches, node, printed, "of", batches, "batches")
-                    self.check("unordered-pieces-go", tables["pieces"] <= ordered, node, tables, "of", ordered, "batches")
+                    pieces, batches = tables.get("pieces", 0), self.batches_above(min(filed.get("packs", 0), filed.get("proofs", 0)))
+                    self.check("ready-is-whole", pieces + printed["pieces_missing"] >= batches - self.audited("void_batches"), node, filed, printed, "of", batches)
+                    self.check("unordered-pieces-go", pieces <= batches + given_up, node, tables, "of", batches + given_up, "batches")
         for event in self.events["inspect-running"]:
             self.check("inspect-is-harmless", event["code"] == 2, event)
         for event in self.events["late-mount"]:
