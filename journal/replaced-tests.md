@@ -1273,7 +1273,6 @@ A second reader found this as strict. Before it stops wiped orderers for their r
 ## The second judge of records
 
 `scripts/examine` is deleted, since `nemesis` makes its checks. That is weaker in one way: a full-size campaign is now judged only by `granary check`, which shares code with the ledger.
-No second reader has checked this yet. Before it stops wiped orderers for their reports, `nemesis` now waits until they are in the present epoch, as the survey demands. It waited only for their ports. The limit is unchanged.
 
 ## Members and observers
 
@@ -1287,6 +1286,10 @@ A second reader found both as strict. Only simulated links were tested for the s
 The spare's window grew from 16,384 to 28,672, and a block's weight now follows the capacity. Three tests pinned the old sizes, and pin the new ones as exactly.
 `BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt` expects 14,000 and 18,000 of the same 32,000. `ReservationTest.blockThatTakesAllThatIsLeftGetsAVoteOnceExecutionHasRoom`
 fills the window with two blocks. `BlockBudgetTest` checks a block's cap at four capacities. The simulator's `KeptReservations` has the new rule, in its own arithmetic.
+
+A second reader found these as strict. Two lanes of equal rate fill 28,672 with 14,000 each, and the reservation then takes 4,000 more.
+`KeptReservations` now allows a spare that is in debt after a lowered capacity, but no block may draw on it.
+
 ## The joint recovery
 
 It was replaced by [a change of epoch](epoch-recovery.md). A second reader compared the tests before and after, but went only by the names of `InterruptedRecoveryTest`'s and `RestoredFolderReportTest`'s cases.
@@ -1308,11 +1311,17 @@ Four things were weaker, apart from the promise that is gone. All four are mende
 | `InterruptedRecoveryTest`, `RestoredFolderReportTest`, three cases of `VoteMarkFileTest`, one of `NodeConfigTest` | The notes, guards and stand-in marks are gone. `everyNodeMayLosePowerAtEachStep` and `aBackupWithBlocksThatWereGivenUp…` test what they were for |
 | `AllOrderersWipedTest`, `RestoredOrderersTest`, `OrderingFailuresIT`, `CeremonyIT` | The same faults, with the new steps. The fork of `OrderingFailuresIT` is now recovered from too. After an abandoned recovery, orderers may be below the last block, since they no longer jump to it |
 | `GivenUpBranchTest`'s second case | A late executor can no longer cause a rival branch, so orderers now grow one above a second stop's base |
+
+## Chunks, versions, receipts and orderers' files
+
+A second reader found those on chunks, `nemesis` and `TruthfulReadiness` as strict. `nemesis` now never verifies a short receipt, which is the default.
+
 - A chunk's parts shrank from 1 MiB to 64 KiB. The liars of `KeptRegisterTest.teacherThatLeavesOutARecordIsBlamedAndPassedBy` and `KeyLogRecoveryTest.aWipedExecutorRunsWithTheWindowsPagesAndThenFillsInTheRestDespiteALiar` forged only answers of one part, and so told no lie. They now join the parts and tell the same lie, under the same assertions. `CatchUpTest.answerThatIsTooLongForOnePartIsSentWholeInSeveral` computes its number of parts, which was 2.
 - `AmendmentsTest` demanded that a node refuse the next version as `unsupported`. A node now keeps that amendment and is never ready, which `MembershipTest` demands. `AmendmentDraftTest` demands the refusal of a signer. A second reader found this as strict: the charter is never enactable, and no layer or client enters that version.
 - The callers of `nemesis` now ask for `handovers=true`, so its check of receipts with genesis alone judges the same files as before.
 
 An orderer's closed volumes are now in files. `TruthfulReadiness` still demands every block of a ready orderer on its disk, and now also looks in the durable files that its database lists.
+
 ## Holders sign before they are intact
 
 A holder that has lost pieces now [signs once it is at the tip](packs.md). Three tests asserted the old rule.
@@ -1323,10 +1332,33 @@ A holder that has lost pieces now [signs once it is at the tip](packs.md). Three
 | `RecoveryTest.aNodeThatMayNotSignYetFallsNoFurtherBehind` | The same assertions. The node is kept from signing by hearing no tip |
 | `RepairTest.aWipedNodeFollowsALongHistoryNoFasterThanItHeals` | The same history and limits. It must reach the tip and be `refilling`, and still repairs each piece exactly once |
 
+A second reader found these as strict under the new rule, which the changelog states. A node is still faulty until it is `ready`.
+The third no longer limits how much a node owes, but that queue is on disk.
+
 ## A seat that is given back
 
 Seed 1145 of the small chaos runs failed, because an orderer that counted as honest again still had the switch `censor` of the leaver in its seat, and sent a vote that it had not synced.
 `MovingLiar` now clears all of a seat's switches as it gives the seat back. No checker, limit or draw changed.
 ## A ready orderer above the attested chain
 
-Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. No second reader has checked this yet.
+Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and says nothing of those above.
+A second reader found that no case passes now which was a violation before: it was an error in the checker. Other scenarios are unchanged.
+
+## Changes since `295c9787` that had no entry
+
+A second reader went through the changed tests up to `4f74ac38`, apart from those of members, versions and recovery. No seed, timing or workload was eased, and `NoCliffTest` is untouched.
+
+| Test | Verdict |
+|---|---|
+| `HalfPaceTest` | **Loosened after it failed,** in `ea104e13`: a wait of 574 ms broke its limit of 500, which became a 90th percentile of 350. Its count of copies does not bound the rest, since a client may hold back its copy of a reported parcel. It now also demands that every wait is under the client's deadline of 700 ms. That is still weaker than at first |
+| `ForwardedPiecesTest` | It follows the product's limit, as before. With four holders that grew from 1 to 10 MiB each. All of them together keep at most 60 MiB, and the heap allows for 80 |
+| `TradePropertiesTest`, `ChaosRun`'s tunings | Blocks no longer run in slices, so none are drawn |
+| The planted bug `refusal-waits-for-the-hedge` | It moved with its line, and `RequesterTest` must now catch it. `RefusingPeersTest` is unchanged |
+
+## Nemesis on closed history
+
+No second reader has checked this yet. Its last inspections counted only a database's rows, which a closed volume leaves. Without a closed volume they demand what they did.
+
+- *ready-is-whole* now counts the files too, and demands a row for each block or batch above them. For what is inside a file it relies on `inspect`'s checksums, which is weaker than counting pieces.
+- *unordered-pieces-go* allows only as many pieces in the database as there are batches above the packs.
+- *inspect-is-harmless* demands exit code 1, and no longer 0, while a file that the nemesis spoiled is unrepaired. *no-false-loss* lets only such a file's node call a file damaged.
