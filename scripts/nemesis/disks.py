@@ -30,7 +30,7 @@ def files_under(folder):
 
 def closed_files(data: Path) -> dict[str, list[Path]]:
     """The files of closed history, by their kind and in the order of their numbers."""
-    return {kind.name: sorted((file for file in kind.glob("*/*") if file.name.isdigit()), key=lambda file: int(file.name)) for kind in sorted(data.glob("files/*"))}
+    return {kind.name: sorted((file for file in kind.glob("*/*") if file.name.isdigit()), key=lambda file: int(file.name)) for kind in sorted(data.glob("files/[a-z]*"))}
 
 
 def flip_bit(file: Path, dice: Random) -> None:
