@@ -20,7 +20,7 @@ The disperser follows the chain anyway, and sends each client one `Ordered` for 
 
 | At the deadline | Copy | Leave |
 |---|---|---|
-| No report | yes | yes, until the disperser has reported the last parcel that it was given, and for at least 1.4 s |
+| No report, or [a full link](bugs/B1061-reports-on-a-full-link.md) | yes | yes, until the disperser has reported the last parcel that it was given, and for at least 1.4 s |
 | Reported | yes | no |
 | Reported, and five executors' seals lagged by over 3D/4 within 8 s | no, until the seals pass the reported height | no |
 | Reported, and no executor has had a new seal for a deadline | yes | until the next seal |

@@ -333,6 +333,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B1020](B1020-forced-plan-outvotes-an-attester.md) | A forced plan gave up blocks that an honest executor had attested | fixed |
 | [B1021](B1021-claims-judged-by-a-later-epoch.md) | A restarted executor judged one block's claims by a later epoch's keys | fixed |
 | [B1060](B1060-spare-in-debt.md) | A lowered capacity could hold up reserved batches | fixed |
+| [B1061](B1061-reports-on-a-full-link.md) | A member with a full link kept to the shortcut, and its reads timed out | fixed |
 | [B1120](B1120-ready-before-listing-files.md) | An orderer said that it was ready before it had looked for its files | fixed |
 | [B1040](B1040.md) | A chunk waited a whole timeout for each silent peer | fixed |
 | [B1160](B1160-recovery-retires-needed-leavers.md) | A recovery retired leavers that still had the only pieces | fixed |

@@ -16,6 +16,9 @@ public final class LinkProbe {
     /** The link counts as free if a probe is answered within this many message delays, which is twice what it may take. */
     private static final int PROMPT_DELAYS = 4;
 
+    /** For how many receipt deadlines a link counts as full after a late probe. */
+    private static final int FULL_DEADLINES = 4;
+
     private final Host host;
     private final long promptMillis;
     private final long periodMillis;
@@ -59,6 +62,12 @@ public final class LinkProbe {
 
     public boolean isFree() {
         return wasPrompt && !(awaited && isOverdue());
+    }
+
+    /** Whether a probe that was sent within the last few deadlines has found the link full. */
+    public boolean isFull() {
+        boolean recent = host.clock().steadyMillis() - sentMillis <= FULL_DEADLINES * periodMillis;
+        return recent && (awaited ? isOverdue() : !wasPrompt);
     }
 
     private boolean isOverdue() {

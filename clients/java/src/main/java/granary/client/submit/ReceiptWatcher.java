@@ -104,6 +104,10 @@ public final class ReceiptWatcher {
         }
     }
 
+    boolean isLinkFull() {
+        return link.isFull();
+    }
+
     /** A later parcel needs no review until it is late. */
     long newestSavedParcel() {
         return newestSavedParcel;

@@ -158,6 +158,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
         if (!sender.takeReport(disperser, report.parcels().size())) {
             return false;
         }
+        if (receiptWatcher.isLinkFull()) {
+            // The shortcut would take transfers faster than this link brings their results.
+            return true;
+        }
         report.parcels()
                 .forEach(number ->
                         shortcut.onReported(number, parcels.get(number), report.height(), clock.steadyMillis()));
