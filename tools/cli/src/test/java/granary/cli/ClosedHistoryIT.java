@@ -40,6 +40,8 @@ class ClosedHistoryIT {
         try {
             granary.offline("up --accounts 100 --volume-blocks 2").done();
             granary.run("transfer --from 1 --to 2 --amount 7").done();
+            Path payments = Files.writeString(dir.resolve("pay.csv"), "from,to,amount,asset\n1,5,7,UNIT@0\n");
+            granary.run("pay %s", payments).done();
             granary.offline("amend --capacity 60000").done();
             granary.run("transfer --from 2 --to 3 --amount 7").done();
             Path executor = filesOf(granary, "execution");
@@ -86,6 +88,10 @@ class ClosedHistoryIT {
 
         JsonNode earlier = granary.run("audit --to %s --out ~/own", checkpoint).done();
         assertThat(earlier.get("partial").asBoolean()).isTrue();
+        assertThat(later.get("payment_keys").asLong())
+                .as("B1183: the keys from before the checkpoint")
+                .isPositive()
+                .isEqualTo(earlier.get("payment_keys").asLong());
         assertThat(earlier.get("state_root")).isEqualTo(later.at("/start/state_root"));
         assertThat(granary.run("audit --from ~/own --out ~/own")
                         .done()

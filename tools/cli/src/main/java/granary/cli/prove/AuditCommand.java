@@ -9,8 +9,10 @@ import granary.client.NodeQueries;
 import granary.client.answer.RangeReading;
 import granary.member.audit.Audit;
 import granary.member.audit.AuditStart;
+import granary.member.audit.KeyReuseFinder;
 import granary.member.audit.KeyReuseFinder.Reuse;
 import granary.member.audit.RootComparison.Tally;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.Seal;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -89,15 +92,48 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
                 var audit = new Audit(runtime, ledger.clientKey(ledger.defaultMember()), nodes, start, timeout)) {
             if (audit.isStartDisputed()) {
-                String problem = "the checkpoint is FALSE: the executors signed another state at its height";
-                common.print(Map.of("ok", false, "error", problem), "refused: " + problem + ".");
-                return ExitCode.REFUSED;
+                return refuse("the checkpoint is FALSE: the executors signed another state at its height");
+            }
+            if (!recallOwnKeys(audit, start, ledger, timeout)) {
+                return refuse("the executors prove OTHER payment keys than the checkpoint has");
             }
             return report(
                     audit.run(end.stream().mapToLong(Attestation::height).findFirst(), this::progress),
                     start,
                     end,
                     ledger);
+        }
+    }
+
+    private int refuse(String problem) {
+        common.print(Map.of("ok", false, "error", problem), "refused: " + problem + ".");
+        return ExitCode.REFUSED;
+    }
+
+    /** A key that is used twice was first used long ago, and so mostly before the checkpoint. */
+    private boolean recallOwnKeys(Audit audit, AuditStart start, LedgerAccess ledger, Duration timeout)
+            throws TimeoutException {
+        List<KeyLogHead> own = start.keyLogs().stream()
+                .filter(log -> ledger.isOwnMember(log.key().member()))
+                .toList();
+        if (own.isEmpty()) {
+            return true;
+        }
+        common.progress("Reading your %,d earlier uses of payment keys"
+                .formatted(own.stream().mapToLong(KeyLogHead::size).sum()));
+        try (var session = new ClientSession(ledger, ledger.defaultMember())) {
+            KeyReuseFinder.Pages pages = (log, index) -> session.read(
+                            timeout,
+                            (client, left) -> client.keyLog(log.member(), log.log(), index, Duration.ZERO, left))
+                    .orElseThrow(() -> new TimeoutException(
+                            "waited " + timeout.toSeconds() + " s for earlier payment keys from the execution layer"))
+                    .uses();
+            for (KeyLogHead log : own) {
+                if (!audit.recall(log, pages)) {
+                    return false;
+                }
+            }
+            return true;
         }
     }
 
@@ -147,7 +183,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         var lines = new ArrayList<String>();
         lines.add("Replayed %,d blocks, %,d batches (%,d void) and %,d transactions, to the state root%n  %s"
                 .formatted(
-                        report.last().height(),
+                        report.last().height() - start.head().height(),
                         report.batches(),
                         report.voidBatches(),
                         report.results(),
@@ -161,6 +197,10 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
         report.executors().forEach(tally -> lines.add("  %-13s %s".formatted(tally.executor(), inWords(tally))));
         lines.add("Uses of payment keys: %,d. Uses of a key that had been used before: %,d."
                 .formatted(report.keys().keys(), report.keys().reuses()));
+        if (start.keyLogs().stream()
+                .anyMatch(log -> !ledger.isOwnMember(log.key().member()))) {
+            lines.add("Other members' keys from before the checkpoint were not compared.");
+        }
         report.keys()
                 .listed()
                 .forEach(reuse -> lines.add(

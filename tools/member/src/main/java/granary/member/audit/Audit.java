@@ -5,6 +5,7 @@ import granary.member.audit.AuditReplay.Replayed;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.ProtocolVersions;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
@@ -76,6 +77,11 @@ public final class Audit implements AutoCloseable {
     /** Whether more executors than can be faulty have signed another state at the height of the start. */
     public boolean isStartDisputed() {
         return first.height() > 0 && comparison.isDisputed(first);
+    }
+
+    /** Has later keys compared with those that the log had at the start. Returns false if the pages are not of that log. */
+    public boolean recall(KeyLogHead atStart, KeyReuseFinder.Pages pages) throws TimeoutException {
+        return keys.addEarlier(atStart, pages);
     }
 
     /** Replays up to that height, or without one up to the tip of the chain, and reports each height as it passes. */

@@ -20,10 +20,12 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Signable;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ public final class AuditStart {
     private final Epoch epoch;
     private final Ledger ledger;
     private final LedgerHead head;
+    private final List<KeyLogHead> keyLogs;
     private final long unauditedHeight;
 
     /** This is null unless a checkpoint is to be written. */
@@ -58,6 +61,7 @@ public final class AuditStart {
         this.unauditedHeight = unauditedHeight;
         this.recent = recent;
         head = ledger.head();
+        keyLogs = List.copyOf(ledger.register().keyLogHeads());
         history = head.history();
     }
 
@@ -87,6 +91,11 @@ public final class AuditStart {
     /** The head at which the audit starts. */
     public LedgerHead head() {
         return head;
+    }
+
+    /** The key logs that have entries at the start. */
+    public List<KeyLogHead> keyLogs() {
+        return keyLogs;
     }
 
     /** No audit with this key has replayed the blocks through this height. The state there rests on the executors' word. */

@@ -4,9 +4,12 @@ import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.keys.log.PackedUses;
 import granary.protocol.port.Disk;
+import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.RecordKey;
 import granary.runtime.disk.CacheStore;
 import granary.runtime.disk.Folders;
@@ -16,9 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Finds payment keys that a log has twice. Executors look only at the time since a claim's {@code since}, so a payer that
@@ -43,6 +48,12 @@ public final class KeyReuseFinder implements AutoCloseable {
         }
     }
 
+    /** Reads a log from the ledger. */
+    public interface Pages {
+        /** Returns some of the entries from that index on, or none if there are no more. */
+        List<KeyUse> from(RecordKey.OfKeyLog log, long index) throws TimeoutException;
+    }
+
     private final Path folder;
     private final CacheStore firstHeights;
     private final SortedMap<Integer, Long> byMember = new TreeMap<>();
@@ -58,25 +69,50 @@ public final class KeyReuseFinder implements AutoCloseable {
         firstHeights = new CacheStore(folder);
     }
 
-    /** Takes what one block appended to one log. The ledger lets no block use a key twice. */
+    /** Takes a log as it stood at a checkpoint, and returns whether the pages are those that the checkpoint commits to. */
+    public boolean addEarlier(KeyLogHead head, Pages pages) throws TimeoutException {
+        MerkleFrontier read = MerkleFrontier.EMPTY;
+        while (read.size() < head.size()) {
+            List<KeyUse> page = pages.from(head.key(), read.size()).stream()
+                    .limit(head.size() - read.size())
+                    .toList();
+            if (page.isEmpty()) {
+                return false;
+            }
+            read = PackedUses.of(page).appendTo(read);
+            compare(head.key(), page);
+        }
+        return read.equals(head.frontier());
+    }
+
+    /** Takes what one block appended to one log. */
     public void add(KeyLogGrowth growth) {
-        RecordKey.OfKeyLog log = growth.head().key();
-        var rows = new ArrayList<Disk.Entry>();
-        for (KeyUse use : growth.uses().decode()) {
+        compare(growth.head().key(), growth.uses().decode());
+    }
+
+    private void compare(RecordKey.OfKeyLog log, List<KeyUse> uses) {
+        var rows = new HashMap<PaymentKey, Disk.Entry>();
+        for (KeyUse use : uses) {
             for (PaymentKey key : use.keys()) {
                 keys++;
                 byte[] name = new LayoutWriter().put(log).put(key).toArray();
-                byte[] first = firstHeights.get(name);
+                Disk.Entry unwritten = rows.get(key);
+                byte[] first = unwritten == null
+                        ? firstHeights.get(name)
+                        : unwritten.value().array();
                 if (first == null) {
-                    rows.add(new Disk.Entry(
-                            Bytes.wrap(name),
-                            Bytes.wrap(new LayoutWriter().i64(use.height()).toArray())));
+                    rows.put(
+                            key,
+                            new Disk.Entry(
+                                    Bytes.wrap(name),
+                                    Bytes.wrap(
+                                            new LayoutWriter().i64(use.height()).toArray())));
                 } else if (byMember.merge(log.member(), 1L, Long::sum) <= MOST_LISTED) {
                     listed.add(new Reuse(log, key, LayoutReader.decode(first, LayoutReader::i64), use));
                 }
             }
         }
-        firstHeights.put(rows);
+        firstHeights.put(List.copyOf(rows.values()));
     }
 
     public Findings findings() {
