@@ -153,6 +153,54 @@ class ClosedHistoryTest {
         aged.assertHoldsEverything(aged.node);
     }
 
+    /** B1182. The file's checksums hold, and nobody asks for its ids. */
+    @Test
+    void theScrubberFindsAFileOfAnotherNode() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        Name file = aged.awaitFile("ids");
+        SimFiles.Contents foreign =
+                aged.layer.executor(1).disk().files().durable().get(file);
+
+        aged.node.disk().files().tamper(file, foreign.bytes().array());
+
+        aged.awaitMetric(aged.node, "history.files_repaired", 1);
+        aged.assertHoldsEverything(aged.node);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"results", "entries", "results entries ids keys attestations checkpoints"})
+    void filesThatEveryExecutorHasLostAreComputedAgain(String kinds) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, kinds.contains("keys") ? KEYS_FOR_A_FILE : 3);
+        aged.world.runFor(40_000);
+
+        for (SimNode executor : aged.layer.executors()) {
+            SimFiles files = executor.disk().files();
+            List.copyOf(files.durable().keySet()).stream()
+                    .filter(name -> kinds.contains(name.kind()))
+                    .forEach(files::remove);
+            executor.restart();
+        }
+
+        aged.awaitMetric(aged.node, "history.files_repaired", 1);
+        aged.layer.executors().forEach(aged::assertHoldsEverything);
+    }
+
+    @Test
+    void keysThatEveryExecutorHasLostComeBackOnceOneOfThemIsWiped() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, KEYS_FOR_A_FILE);
+        Name file = aged.awaitFile("keys");
+        aged.world.runFor(40_000);
+        for (SimNode executor : aged.layer.executors()) {
+            executor.disk().files().remove(file);
+            executor.restart();
+        }
+        aged.world.runFor(3000);
+
+        aged.node.wipe();
+
+        aged.layer.executors().forEach(aged::assertHoldsEverything);
+    }
+
     @Test
     void aDraftThatTheDeviceToreIsNeverPublished() {
         var aged = new AgedLayer(VOLUME_BLOCKS, 3);

@@ -69,6 +69,7 @@ final class CatalogueScrubber {
     private final Host host;
     private final Disk disk;
     private final DamagedFiles damaged;
+    private final List<RowLayout> layouts;
 
     // A slice's task has these fields to itself.
     private Place place = Place.START;
@@ -76,10 +77,11 @@ final class CatalogueScrubber {
     private long listed;
     private long fileCount = -1;
 
-    CatalogueScrubber(Host host, Disk disk, DamagedFiles damaged) {
+    CatalogueScrubber(Host host, Disk disk, DamagedFiles damaged, List<RowLayout> layouts) {
         this.host = host;
         this.disk = disk;
         this.damaged = damaged;
+        this.layouts = layouts;
     }
 
     void start() {
@@ -145,7 +147,9 @@ final class CatalogueScrubber {
                 long length = file == null ? 0 : file.length();
                 long offset = place.offset < length ? place.offset : 0;
                 int bytes = Math.clamp(length - offset, 1, SLICE_BYTES);
-                boolean sound = file != null && file.read(offset, bytes) != null;
+                boolean sound = file != null
+                        && file.read(offset, bytes) != null
+                        && (offset > 0 || isOwn(next.getFirst(), file));
                 if (!sound) {
                     lost.addAll(next);
                 }
@@ -157,5 +161,12 @@ final class CatalogueScrubber {
             }
         }
         return true;
+    }
+
+    /** A file from another node or network has sound checksums, and is of no use here. */
+    private boolean isOwn(Name name, ImmutableFiles.Reader file) {
+        return layouts.stream()
+                .filter(layout -> layout.kind().equals(name.kind()))
+                .allMatch(layout -> RowFile.hasLabel(file, layout.label()));
     }
 }

@@ -44,7 +44,12 @@ public final class ClosedHistory {
 
     public void start() {
         exchangeWithReaders();
-        new CatalogueScrubber(host, disk.database(), damaged).start();
+        new CatalogueScrubber(
+                        host,
+                        disk.database(),
+                        damaged,
+                        kinds.stream().map(ClosedRows::layout).toList())
+                .start();
         new DatabaseScrubber(host, disk).start();
         host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
         host.clock().after(IDLE_MILLIS, () -> takeTurn(0));

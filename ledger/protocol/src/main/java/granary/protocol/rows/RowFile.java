@@ -52,6 +52,11 @@ public final class RowFile implements AutoCloseable {
         return rows;
     }
 
+    static boolean hasLabel(ImmutableFiles.Reader file, Hash label) {
+        byte[] found = file.read(file.length() - TRAILER_BYTES, Hash.BYTES);
+        return found != null && Hash.at(found, 0).equals(label);
+    }
+
     /** Returns the frame whose range has this key. */
     public RowFrame frameAt(byte[] key) {
         if (latest == null || !latest.covers(key)) {
