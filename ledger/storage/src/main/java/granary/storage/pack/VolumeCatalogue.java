@@ -21,17 +21,21 @@ import granary.storage.store.StorageTable;
  * </ul>
  *
  * <p>The node <i>lacks</i> the last two kinds, and a volume whose files are wrong although their checksums hold. Those are
- * never replaced, and the operator must move them away.
+ * never replaced, and the operator must move them away. The disk lists them as damaged, so the next start judges them afresh.
  */
 public final class VolumeCatalogue {
     /** The record on disk. */
     record Stored(long closed, NumberRanges unpacked, NumberRanges absent, NumberRanges damaged) implements Encodable {
-        /** Files can outlive a database. A pack is made only of a closed volume, so the last one shows how many there were. */
+        /**
+         * Files can outlive a database. A pack is made only of a closed volume, so the last one shows how many there were. An old
+         * copy of the database must not take them unread, since it would then delete its own pieces.
+         */
         static Stored on(Disk disk) {
             byte[] stored = disk.get(StorageTable.VOLUMES.first());
+            boolean isEmpty = disk.get(StorageTable.FOLLOWED.first()) == null;
             return stored == null
                     ? new Stored(
-                            disk.files().last(Packs.PACK).orElse(-1) + 1,
+                            isEmpty ? disk.files().last(Packs.PACK).orElse(-1) + 1 : 0,
                             NumberRanges.EMPTY,
                             NumberRanges.EMPTY,
                             NumberRanges.EMPTY)
@@ -131,7 +135,7 @@ public final class VolumeCatalogue {
             absent = absent.plus(one);
             damaged = damaged.minus(one);
             onChanged();
-        } else if (flaw == FileFlaw.DAMAGED && packs.present().contains(volume) && !damaged.contains(volume)) {
+        } else if (packs.present().contains(volume) && !damaged.contains(volume)) {
             monitor.count("packs_damaged", 1);
             damaged = damaged.plus(one);
             onChanged();

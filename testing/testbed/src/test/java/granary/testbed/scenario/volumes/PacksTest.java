@@ -16,7 +16,9 @@ import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.KnownBug;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -168,6 +170,55 @@ class PacksTest {
         assertThat(files.durable()).containsEntry(name, own);
     }
 
+    /** B1180. The scrubber goes on where it was, so it might not meet the file again for weeks. */
+    @Test
+    void aRestartDoesNotMakeAHolderWithAWrongFileReady() {
+        packing.payFor(3000);
+        packing.awaitPacked(ledger.storage());
+        var name = new Name(Packs.PACK, 1);
+        SimFiles.Contents foreign =
+                ledger.storage().getFirst().disk().files().durable().get(name);
+        node.markFaulty();
+        files.tamper(name, foreign.bytes().array());
+        world.runUntil(() -> node.monitor().metric("alarm.wrong_file") == 1);
+        packing.payFor(1000);
+
+        node.restart();
+
+        assertThat(world.reaches(() -> !node.status().detail().contains("lacks 1 of its volumes"), 20_000))
+                .isFalse();
+        assertThat(files.durable()).containsEntry(name, foreign);
+    }
+
+    /** B1181. Every holder's pack is damaged, so the restored databases have the only copies. */
+    @Test
+    void aDatabaseFromBeforeTheFirstPackKeepsItsPiecesUntilThePacksHaveBeenRead() {
+        ledger.storage().forEach(holder -> holder.disk().files().setRoom(0));
+        packing.payFor(4000);
+        byte[] catalogue = StorageTable.VOLUMES.first();
+        List<List<Disk.Entry>> asOfTheLastRelease = ledger.storage().stream()
+                .map(holder -> holder.disk().copy().entries().stream()
+                        .filter(row -> !Arrays.equals(row.key().array(), catalogue))
+                        .toList())
+                .toList();
+        ledger.storage().forEach(holder -> holder.disk().files().setRoom(Long.MAX_VALUE));
+        world.runFor(15_000);
+        packing.awaitPacked(ledger.storage());
+
+        var name = new Name(Packs.PACK, 1);
+        for (SimNode holder : ledger.storage()) {
+            SimFiles own = holder.disk().files();
+            for (int offset = 0; offset < own.durable().get(name).bytes().length(); offset += 512) {
+                own.rot(name, offset);
+            }
+            holder.rollBack(new SimDisk.Copy(
+                    asOfTheLastRelease.get(holder.id().index()),
+                    holder.disk().copy().files()));
+        }
+
+        packing.demandHistoryWith(node);
+    }
+
     @Test
     void aTornDraftIsNeverPublished() {
         files.tearNextDraft();
@@ -202,6 +253,30 @@ class PacksTest {
         packing.demandHistoryWith(node);
         assertThat(node.monitor().metric("pieces_repaired")).isEqualTo(1);
         assertThat(node.monitor().metric("losses")).isZero();
+    }
+
+    @Test
+    @KnownBug(value = "B1184", failsWith = "the pieces that were fetched again")
+    void damageThatTheScrubberMeetsInABacklogCostsOnlyThatPiece() {
+        files.setRoom(0);
+        packing.payFor(6000);
+        node.disk()
+                .rot(node.disk()
+                        .inspect()
+                        .scan(StorageTable.PIECES.first(), StorageTable.PIECES.end(), 1)
+                        .getFirst()
+                        .key()
+                        .array());
+
+        world.runUntil(
+                () -> !node.disk().hasRot(), 20 * world.genesis().timing().batchLifetimeMillis());
+        files.setRoom(Long.MAX_VALUE);
+        world.runUntil(node::isUp);
+
+        packing.demandHistoryWith(node);
+        assertThat(node.monitor().metric("pieces_repaired"))
+                .as("the pieces that were fetched again")
+                .isEqualTo(1);
     }
 
     @Test
