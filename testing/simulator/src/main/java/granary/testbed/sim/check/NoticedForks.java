@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** If honest executors have echoed blocks of different branches, one of them raises the alarm, and one keeps evidence. */
 public final class NoticedForks implements Observer {
@@ -48,23 +49,29 @@ public final class NoticedForks implements Observer {
 
     /** Call this after a calm in which the executors could talk. Returns whether there was a fork for them to notice. */
     public boolean demandAlarm() {
-        List<SimNode> honest =
-                world.nodes(Layer.EXECUTION).stream().filter(SimNode::isHonest).toList();
-        List<BlockHeader> ends = honest.stream()
+        List<BlockHeader> ends = honestExecutors()
                 .flatMap(node -> echoed.getOrDefault(node, List.of()).stream())
                 .toList();
         boolean forked = ends.stream().anyMatch(one -> ends.stream().anyMatch(other -> chain.conflict(one, other)));
+        if (forked) {
+            demandAlarmWhateverWasEchoed();
+        }
+        return forked;
+    }
+
+    /** For a caller that knows that honest executors were shown different branches. */
+    public void demandAlarmWhateverWasEchoed() {
         Violation.unless(
-                !forked
-                        || honest.stream()
-                                .anyMatch(node -> node.monitor().counts().containsKey("alarm.fork")),
+                honestExecutors().anyMatch(node -> node.monitor().counts().containsKey("alarm.fork")),
                 () -> "no executor raised the alarm, though they echoed " + echoed);
         Violation.unless(
-                !forked
-                        || honest.stream()
-                                .flatMap(node -> FairBlame.evidenceKeptBy(node).stream())
-                                .anyMatch(Evidence.Fork.class::isInstance),
+                honestExecutors()
+                        .flatMap(node -> FairBlame.evidenceKeptBy(node).stream())
+                        .anyMatch(Evidence.Fork.class::isInstance),
                 () -> "no executor keeps evidence of the fork, though they echoed " + echoed);
-        return forked;
+    }
+
+    private Stream<SimNode> honestExecutors() {
+        return world.nodes(Layer.EXECUTION).stream().filter(SimNode::isHonest);
     }
 }

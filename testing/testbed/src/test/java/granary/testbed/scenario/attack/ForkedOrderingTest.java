@@ -6,11 +6,15 @@ import granary.client.answer.Answer;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.Message;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Branch;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Growth;
 import granary.testbed.sim.NetworkSize;
+import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
@@ -20,6 +24,7 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.chaos.AgreeingExecutor;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -28,33 +33,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ordering finalizes two branches. Every checker watches, and holds the other layers to the one branch that is attested. */
 class ForkedOrderingTest {
-    /** Each branch spends the whole of one account, and the lying executors support both. */
     @ParameterizedTest(name = "{1} of {0} executors are shown the rival, and {2} lie")
     @CsvSource({"4, 2, 0, 0", "4, 1, 0, 1", "4, 1, 1, 1", "13, 5, 0, 0", "13, 4, 4, 1", "13, 5, 4, 1"})
     void atMostOneOfTwoConflictingTransfersIsSaved(int executors, int shownRival, int liars, int saved) {
-        Simulation ledger = Simulation.of(1, new NetworkSize(4, 4, executors));
-        ledger.save(ledger.transfer(3, 4, 1));
+        Simulation ledger = forked(executors, shownRival, liars);
         ledger.execution()
-                .subList(executors - liars, executors)
-                .forEach(liar -> AgreeingExecutor.possess(ledger.world(), liar));
-        ForkingOrdering ordering = ledger.takeOverOrdering(new Growth(batch -> isOfMember(batch, 0), 1, 0));
-        Branch first = ordering.branches().getFirst();
-        Branch rival = ordering.fork(first, first.tip().height(), new Growth(batch -> isOfMember(batch, 1), 1, 0));
-        ledger.execution().subList(0, shownRival).forEach(executor -> ordering.show(executor.id(), rival));
-        // Otherwise executors would pass on whichever block comes first, and most forks would never reach their logs.
-        SimNetwork.Rule apart = ledger.world()
-                .links()
-                .drop(sent -> sent.from().isIn(Layer.EXECUTION)
-                        && sent.to().isIn(Layer.EXECUTION)
-                        && sent.carries(ChainMessage.class));
+                .subList(0, shownRival)
+                .forEach(executor -> deafenUntilItEchoesAnotherBlock(ledger, executor));
 
-        List<Answer> answers = spendTwice(ledger);
-        apart.lift();
-        ledger.world().runFor(5000);
-
-        assertThat(answers).filteredOn(Answer.Settled.class::isInstance).hasSize(saved);
-
+        assertThat(spendTwiceApart(ledger))
+                .filteredOn(Answer.Settled.class::isInstance)
+                .hasSize(saved);
         assertThat(ledger.checkers().forks().demandAlarm()).isTrue();
+    }
+
+    /** An executor that hears n − f echoes of the other branch while it syncs the rival changes sides, and never echoes the rival. */
+    @ParameterizedTest(name = "{1} of {0} executors are shown the rival, and {2} lie")
+    @CsvSource({"4, 2, 0, 0", "4, 1, 0, 1", "4, 1, 1, 1", "13, 5, 0, 0", "13, 4, 4, 1", "13, 5, 4, 1"})
+    void aForkIsNoticedWhetherOrNotTheRivalIsEchoed(int executors, int shownRival, int liars, int saved) {
+        Simulation ledger = forked(executors, shownRival, liars);
+
+        assertThat(spendTwiceApart(ledger))
+                .filteredOn(Answer.Settled.class::isInstance)
+                .hasSize(saved);
+        ledger.checkers().forks().demandAlarmWhateverWasEchoed();
     }
 
     @Test
@@ -126,6 +128,53 @@ class ForkedOrderingTest {
 
     private static boolean hasSide(SimProcess process) {
         return process.isIn(Layer.ORDERING) || process.isIn(Layer.EXECUTION);
+    }
+
+    /** Each branch orders one member's batches, and the lying executors support both. */
+    private static Simulation forked(int executors, int shownRival, int liars) {
+        Simulation ledger = Simulation.of(1, new NetworkSize(4, 4, executors));
+        ledger.save(ledger.transfer(3, 4, 1));
+        ledger.execution()
+                .subList(executors - liars, executors)
+                .forEach(liar -> AgreeingExecutor.possess(ledger.world(), liar));
+        ForkingOrdering ordering = ledger.takeOverOrdering(new Growth(batch -> isOfMember(batch, 0), 1, 0));
+        Branch first = ordering.branches().getFirst();
+        Branch rival = ordering.fork(first, first.tip().height(), new Growth(batch -> isOfMember(batch, 1), 1, 0));
+        ledger.execution().subList(0, shownRival).forEach(executor -> ordering.show(executor.id(), rival));
+        return ledger;
+    }
+
+    /** The executor hears no peer until it has echoed a block above the present tip, so nothing draws it off its branch before. */
+    private static void deafenUntilItEchoesAnotherBlock(Simulation ledger, SimNode executor) {
+        long sharedHeight = ledger.checkers().chain().tip().height();
+        SimNetwork.Rule deaf = ledger.world()
+                .links()
+                .drop(sent -> sent.from().isIn(Layer.EXECUTION) && sent.to().equals(executor));
+        ledger.world().observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (from.equals(executor)
+                        && message instanceof ExecutionMessage.Echoed(var block)
+                        && block.height() > sharedHeight) {
+                    deaf.lift();
+                }
+            }
+        });
+    }
+
+    /** Spends the whole of one account on each branch, and then lets the executors compare their logs. */
+    private static List<Answer> spendTwiceApart(Simulation ledger) {
+        // Otherwise executors would pass on whichever block comes first, and most forks would never reach their logs.
+        SimNetwork.Rule apart = ledger.world()
+                .links()
+                .drop(sent -> sent.from().isIn(Layer.EXECUTION)
+                        && sent.to().isIn(Layer.EXECUTION)
+                        && sent.carries(ChainMessage.class));
+
+        List<Answer> answers = spendTwice(ledger);
+        apart.lift();
+        ledger.world().runFor(5000);
+        return answers;
     }
 
     /** Two members send the rival transfers. Each falls back on its own lane, by which the branches tell them apart. */
