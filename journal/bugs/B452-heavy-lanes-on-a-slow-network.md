@@ -18,6 +18,8 @@ By reading, a lying member can do the same: with junk that pushes out other piec
 The room was counted in pieces' bytes, and a piece is a larger part of its batch in a smaller committee. So 1 MiB held the pieces of 20 MiB of batches with sixty holders, and of only 4 MiB with twelve.
 It is now the pieces of 20 MiB of batches at any size, and grows with the capacity. That is what such a network can carry: a block of at most 8 MiB each 8 s, while a batch waits about 20 s.
 
+That alone let flooders fill the larger room too, and `EveryLieTest` failed. So pieces of batches that at most f holders have forwarded still get only 1 MiB.
+
 Retries and hedges had no part in this bug. Giving each holder 16 MiB had also passed, but sixty could then have filled 960 MiB.
 
 ## Cost

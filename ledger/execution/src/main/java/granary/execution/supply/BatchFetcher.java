@@ -60,7 +60,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         this.listener = listener;
         epoch = verifier.epoch();
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
-        forwarded = new ForwardedPieces(verifier.batches().code(), epoch.capacity());
+        forwarded =
+                new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);

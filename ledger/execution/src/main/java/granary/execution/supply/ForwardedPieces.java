@@ -6,10 +6,12 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Store;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -27,6 +29,9 @@ final class ForwardedPieces {
      */
     static final int MAX_BATCH_BYTES = 20 << 20;
 
+    /** Of one storage node's pieces, those of batches that only liars may have forwarded have this size in all, at the standard capacity. */
+    static final int MAX_DOUBTFUL_BYTES_EACH = 1 << 20;
+
     /** This is longer than any true Merkle path, and keeps a forged one from taking memory outside the quota. */
     private static final int MAX_PATH_HASHES = 8;
 
@@ -36,20 +41,24 @@ final class ForwardedPieces {
     }
 
     private final BatchCode code;
+    private final int faultyHolders;
     private final Map<NodeId, Share> shares = new HashMap<>();
     private final Map<Hash, SortedMap<NodeId, Piece>> byBatch = new HashMap<>();
     private long bytes;
     private int mostPiecesEach;
     private int mostBytesEach;
+    private int mostDoubtfulBytesEach;
 
-    ForwardedPieces(BatchCode code, Capacity capacity) {
+    ForwardedPieces(BatchCode code, int faultyHolders, Capacity capacity) {
         this.code = code;
+        this.faultyHolders = faultyHolders;
         sizeFor(capacity);
     }
 
     void sizeFor(Capacity capacity) {
         mostPiecesEach = capacity.scaled(MAX_PIECES_EACH);
         mostBytesEach = capacity.scaled(MAX_BATCH_BYTES) / code.piecesNeeded();
+        mostDoubtfulBytesEach = capacity.scaled(MAX_DOUBTFUL_BYTES_EACH);
     }
 
     /** Keeps the piece if it is this holder's own. Returns whether it was the last that its batch lacked. */
@@ -74,7 +83,24 @@ final class ForwardedPieces {
         charge(share, piece.data().length());
         SortedMap<NodeId, Piece> pieces = byBatch.computeIfAbsent(batch, _ -> new TreeMap<>());
         pieces.put(holder, piece);
+        if (share.bytes > mostDoubtfulBytesEach) {
+            dropOldestDoubtful(holder, share);
+        }
         return pieces.size() == code.piecesNeeded();
+    }
+
+    private void dropOldestDoubtful(NodeId holder, Share share) {
+        int doubtfulBytes = 0;
+        var excess = new ArrayList<Hash>();
+        for (Map.Entry<Hash, Piece> kept : share.oldestFirst.reversed().entrySet()) {
+            if (Objects.requireNonNull(byBatch.get(kept.getKey())).size() <= faultyHolders) {
+                doubtfulBytes += kept.getValue().data().length();
+                if (doubtfulBytes > mostDoubtfulBytesEach) {
+                    excess.add(kept.getKey());
+                }
+            }
+        }
+        excess.forEach(batch -> drop(holder, batch));
     }
 
     boolean has(Hash batch) {

@@ -24,7 +24,7 @@ class ForwardedPiecesTest {
     private static final NodeId FLOODER = NodeId.storage(1);
 
     private final BatchCode code = new BatchCode(new Fixture(List.of(0L)).genesis);
-    private final ForwardedPieces forwarded = new ForwardedPieces(code, Capacity.standard(1, 1));
+    private final ForwardedPieces forwarded = new ForwardedPieces(code, 1, Capacity.standard(1, 1));
 
     @Test
     void aFloodOfPiecesPushesOutOnlyItsSendersOwn() {
@@ -38,12 +38,11 @@ class ForwardedPiecesTest {
 
     @Test
     void largePiecesAreBoundedByTheirBytes() {
-        int fitting = ForwardedPieces.MAX_BATCH_BYTES / BatchHeader.MAX_LENGTH;
-        IntStream.rangeClosed(0, fitting).forEach(batch -> keep(FLOODER, batch, BatchHeader.MAX_LENGTH));
+        IntStream.range(0, 5).forEach(batch -> keep(FLOODER, batch, BatchHeader.MAX_LENGTH));
 
-        assertThat(forwarded.bytes()).isLessThanOrEqualTo(ForwardedPieces.MAX_BATCH_BYTES / code.piecesNeeded());
+        assertThat(forwarded.bytes()).isLessThanOrEqualTo(ForwardedPieces.MAX_DOUBTFUL_BYTES_EACH);
         assertThat(forwarded.take(batch(0))).isEmpty();
-        assertThat(forwarded.take(batch(fitting))).containsOnlyKeys(FLOODER);
+        assertThat(forwarded.take(batch(4))).containsOnlyKeys(FLOODER);
     }
 
     @Test
