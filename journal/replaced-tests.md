@@ -1357,15 +1357,15 @@ A second reader went through the changed tests up to `4f74ac38`, apart from thos
 
 ## Nemesis on closed history
 
-No second reader has checked this yet. Its last inspections counted only a database's rows, which a closed volume leaves. Without a closed volume they demand what they did.
+A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed. Its last inspections counted only a database's rows, which a closed volume leaves. Without a closed volume they demand what they did.
 
 - *ready-is-whole* now counts the files too, and demands a row for each block or batch above them. For what is inside a file it relies on `inspect`'s checksums, which is weaker than counting pieces.
 - *unordered-pieces-go* allows only as many pieces in the database as there are batches above the packs.
 - *inspect-is-harmless* demands exit code 1, and no longer 0, while a file that the nemesis spoiled is unrepaired. *no-false-loss* lets only such a file's node call a file damaged.
-Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. No second reader has checked this yet.
+Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed.
 
 ## A rival that was never echoed
 
 `ForkedOrderingTest.atMostOneOfTwoConflictingTransfersIsSaved` demands that honest executors echo both branches, and left that to a race. With 1 of 4 shown the rival, that executor took the rival at 937 ms, its three peers echoed the other block from 940 ms, and it rightly joined them at 942 ms without having echoed the rival.
 The adversary now keeps peers' messages from such an executor until it has echoed the rival. The seed, the six cases and the assertions are the same.
-`aForkIsNoticedWhetherOrNotTheRivalIsEchoed` keeps the old schedule in all six cases, and demands the same number of saved transfers, the alarm and the evidence. No second reader has checked this yet.
+`aForkIsNoticedWhetherOrNotTheRivalIsEchoed` keeps the old schedule in all six cases, and demands the same number of saved transfers, the alarm and the evidence. A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed.
