@@ -1369,3 +1369,10 @@ Where recoveries are allowed, the checkers' chain ends at the last attested bloc
 `ForkedOrderingTest.atMostOneOfTwoConflictingTransfersIsSaved` demands that honest executors echo both branches, and left that to a race. With 1 of 4 shown the rival, that executor took the rival at 937 ms, its three peers echoed the other block from 940 ms, and it rightly joined them at 942 ms without having echoed the rival.
 The adversary now keeps peers' messages from such an executor until it has echoed the rival. The seed, the six cases and the assertions are the same.
 `aForkIsNoticedWhetherOrNotTheRivalIsEchoed` keeps the old schedule in all six cases, and demands the same number of saved transfers, the alarm and the evidence. A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed.
+Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. No second reader has checked this yet.
+
+## Lying executors that never offered a false proof
+
+`SuccessiveAttacksTest` failed because no holder had refuted a false proof. None had been sent. `FalseAttestor` first accused every lane 50 ms after it began, with made-up headers unless it had overheard a batch by then. Holders asked, got nothing, and rightly asked no more for 10 s, which outlasts an attack. So the test passed only by the phase of the first batch: two of seeds 1 to 6 failed.
+
+A liar of even index now opens with overheard batches alone, and accuses every lane 1.25 s later. If it overhears none, it accuses every lane after 1.25 s. Liars of odd index are as before, so holders meet both false proofs and silence. Merely delaying the accusation of every lane still failed one seed in six, since holders may ask about a made-up lane first. The test and the nodes did not change. No second reader has checked this yet.

@@ -42,6 +42,16 @@ final class FalseAccusations {
         }
     }
 
+    boolean hasWholeBatch() {
+        int needed = context.code().piecesNeeded();
+        return seen.values().stream().anyMatch(batch -> batch.pieces().size() >= needed);
+    }
+
+    List<Voided> againstTrueBatches() {
+        accused = new LinkedHashMap<>(seen);
+        return accused.values().stream().map(Seen::signed).map(Voided::new).toList();
+    }
+
     List<Voided> againstEveryLane() {
         accused = seen;
         seen = new LinkedHashMap<>();

@@ -13,6 +13,7 @@ import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.message.ExecutionMessage.Attested;
 import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.message.StorageMessage.Forwarded;
@@ -51,6 +52,9 @@ public final class FalseAttestor extends ByzantineBehaviour {
     private static final int ABSENCES_PER_WATCH = 16;
     private static final int TICKS_BETWEEN_ACCUSATIONS = 100;
 
+    /** Longer than a holder's round. A liar waits this long to overhear a batch, and as long to be asked about it. */
+    private static final int OPENING_TICKS = 25;
+
     private static final RegisterLeaf ONLY_LEAF = new RegisterLeaf(new RecordKey.OfBook(0), MemberBook.empty(0));
 
     /** The liars' signatures on each false attestation. */
@@ -58,11 +62,19 @@ public final class FalseAttestor extends ByzantineBehaviour {
 
     private final BitSet falseHeights = new BitSet();
     private final FalseAccusations accusations;
-    private long ticks;
+    private int ticksUntilAccusing;
+
+    /**
+     * A holder that gets no true proof asks that executor nothing for ten seconds, so in a short attack only the first
+     * accusation counts. Every other liar therefore opens with true batches alone, for which it has false proofs.
+     */
+    private boolean awaitsTrueBatch;
 
     public FalseAttestor(AdversaryContext context) {
         super(context);
         accusations = new FalseAccusations(context);
+        awaitsTrueBatch = context.identity().self().index() % 2 == 0;
+        ticksUntilAccusing = awaitsTrueBatch ? OPENING_TICKS : 1;
     }
 
     @Override
@@ -110,11 +122,17 @@ public final class FalseAttestor extends ByzantineBehaviour {
 
     @Override
     public void tick() {
-        if (ticks++ % TICKS_BETWEEN_ACCUSATIONS == 0) {
-            accusations
-                    .againstEveryLane()
-                    .forEach(voided -> lie(context.genesis().storage().nodes(), voided));
+        if (awaitsTrueBatch && accusations.hasWholeBatch()) {
+            accuse(accusations.againstTrueBatches(), OPENING_TICKS);
+        } else if (--ticksUntilAccusing == 0) {
+            accuse(accusations.againstEveryLane(), TICKS_BETWEEN_ACCUSATIONS);
         }
+    }
+
+    private void accuse(List<Voided> reports, int ticksUntilNext) {
+        awaitsTrueBatch = false;
+        ticksUntilAccusing = ticksUntilNext;
+        reports.forEach(voided -> lie(context.genesis().storage().nodes(), voided));
     }
 
     /** Asked what it signed, it owns up, so that the record of a run shows the lie. */
