@@ -55,3 +55,45 @@ These were only read, and no new forgery was run. `docs/vectors/epochs.csv` and 
   Bulks do not grow. A caller that has the handovers should be able to say so.
 - A node that has once said *complete* says so until it restarts, even if its scrubber then finds a loss. It counts as one of the f faults meanwhile.
 - A thief of a node's key can sign an address with the highest serial number, after which `node move` has no effect. The cure for a stolen key is to expel it.
+
+## Members, upgrades and recovery
+
+Another model, which had written none of steps 2 to 4, read them and tried them on three real networks of 4/4/4. Sixteen callers paid under keys through gateways.
+Each run compared the payee's balance with the answers, and repeated over 1,000 keys. All 39,458 payments settled once, and no repeat differed.
+
+| Bug | What happened |
+|---|---|
+| [B1160](bugs/B1160-recovery-retires-needed-leavers.md) | **Saved transfers' batches were lost** in the simulator, since a recovery retired leavers that were still needed |
+| [B1161](bugs/B1161-up-waits-for-lost-orderers.md) | `up` waited for lost orderers, and named no way out |
+| [B1162](bugs/B1162-repeated-plan-claims-a-proof.md) | A plan that repeated a forced one was called proven |
+| [B1163](bugs/B1163-new-member-cannot-offer-a-node.md) | A new member was told that it was none |
+
+Once, a real executor that was killed 16 s after a member's rotation came back with other roots, and was convicted. That fits [B1021](bugs/B1021-claims-judged-by-a-later-epoch.md), which chaos runs found at the same time.
+Its disk was not replayed under the fix. Executors that were killed after the fix all signed the right roots.
+
+| Attempt | Result |
+|---|---|
+| A ledger of 9fc37213: wipe all orderers and `amend --recover`, twice running. Admit a member and rekey two. Wipe them again, with half of storage and execution killed | Each recovery took 25 to 30 s, on a crowded machine |
+| The same ledger: activate version 3, and kill seven nodes about a second after the charter is published. Then wipe all orderers | Both epochs begin, and `audit` passes |
+| Rotate a member's key under two gateways, and leave one on the old key | That one answers only 503, also about a key that the other has used. With no payment secret, or another member's, a gateway does not start |
+| A replaced key, a removed member's and a removed observer's | Payments and reads get no answer. The members' old keys cannot sign a charter |
+| An observer with a member's account key pays, runs a gateway, signs, and delivers a valid stop | The commands refuse, and executors ignore the stop |
+| Replace all twelve nodes, and start a backup of the old ones, with their keys, at their old addresses | They learn of the handover. A client with only genesis is led to the true ledger, and pays there |
+| An admitted member takes a seat in each layer. All orderers are wiped, two with their marks, and another charter becomes pending. Members recover step by step, with six nodes killed before the plan and six before `enact` | Recovered. The pending charter and the old stop are refused, and the observer's `audit` passes |
+| Wipe all orderers while a node of each layer lies, and kill the first `amend --recover` | The second recovers, and `audit` names only the lying executor |
+| A plan cut short or altered, a charter in its place, keys of zeros, removing a member that has seats, a recovery that changes anything but ordering | Each is refused with its reason |
+
+Not tried: liars during an upgrade, kills while releases are mixed, retired nodes that are kept from hearing of the handover, and 255 members.
+
+### The wait during a rolling restart
+
+The runbook's slowest payment had taken 6 to 9 s. All of these are single runs on one shared machine of 32 cores.
+
+| Restarted in turn | The machine's load | The slowest payment |
+|---|---|---|
+| Each member's three nodes, on the same release | Between 66 and 145 | 1.14 s of 6,530 |
+| Both gateways | About 66 | 0.87 s of 1,157 |
+| The runbook itself, cut short at its second member | 240 to 350 | 6.1 s |
+
+In the last run, payments took 2 to 4 s also while every node was up and ready. By the kernel's `schedstat`, the network's threads had run for 205 s and had waited 3,860 s for a core.
+So the evidence points to the machine, and nothing was changed. The runbook has not been timed on a quiet one.
