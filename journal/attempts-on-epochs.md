@@ -67,6 +67,7 @@ Each run compared the payee's balance with the answers, and repeated over 1,000 
 | [B1161](bugs/B1161-up-waits-for-lost-orderers.md) | `up` waited for lost orderers, and named no way out |
 | [B1162](bugs/B1162-repeated-plan-claims-a-proof.md) | A plan that repeated a forced one was called proven |
 | [B1163](bugs/B1163-new-member-cannot-offer-a-node.md) | A new member was told that it was none |
+| [B1164](bugs/B1164-enacted-charter-called-stale.md) | `charter submit` called a charter refused that it had just enacted |
 
 Once, a real executor that was killed 16 s after a member's rotation came back with other roots, and was convicted. That fits [B1021](bugs/B1021-claims-judged-by-a-later-epoch.md), which chaos runs found at the same time.
 Its disk was not replayed under the fix. Executors that were killed after the fix all signed the right roots.

@@ -345,6 +345,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B1161](B1161-up-waits-for-lost-orderers.md) | `up` waited for orderers that could never come back | fixed |
 | [B1162](B1162-repeated-plan-claims-a-proof.md) | A plan that repeated a forced one was called proven | fixed |
 | [B1163](B1163-new-member-cannot-offer-a-node.md) | A new member was told that it was none | fixed |
+| [B1164](B1164-enacted-charter-called-stale.md) | `charter submit` called a charter refused that it had just enacted | fixed |
 
 ## What the fixes cost together
 

@@ -240,6 +240,13 @@ public final class CharterCommand extends BaseCommand {
                 Optional<AmendmentRefusal> refusal = new AmendmentDraft(
                                 DirectoryOptions.fetch(ledger).verifier(), draft.amendment(), draft.addresses())
                         .refusal(System.currentTimeMillis());
+                if (refusal.isEmpty()) {
+                    refusal = mostFrequent(draft.submitThrough(ledger.operator(), TIMEOUT));
+                    if (refusal.map(AmendmentRefusal::reason).equals(Optional.of(AmendmentRefusal.Reason.STALE))) {
+                        // The first nodes to be asked may have enacted it before the others were.
+                        var _ = DirectoryOptions.fetch(ledger);
+                    }
+                }
                 Epoch epoch = ledger.operator().directory().epoch();
                 long number = draft.charter().epoch();
                 if (epoch.knows(number)
@@ -247,18 +254,19 @@ public final class CharterCommand extends BaseCommand {
                     return report(
                             draft, "enacted", "The charter has been enacted already, and began epoch " + number + ".");
                 }
-                return refusal.isPresent()
-                        ? refused(common, refusal.get())
-                        : report(draft, draft.submitThrough(ledger.operator(), TIMEOUT));
+                return report(draft, refusal);
             }
         }
 
         /** Nodes may lie, so the most frequent answer is reported. */
-        private int report(AmendmentDraft draft, List<Optional<AmendmentRefusal>> answers) {
-            Optional<AmendmentRefusal> refusal = answers.stream()
+        private static Optional<AmendmentRefusal> mostFrequent(List<Optional<AmendmentRefusal>> answers) {
+            return answers.stream()
                     .max(Comparator.comparingInt(answer -> Collections.frequency(answers, answer)))
                     .orElseThrow(() -> new TradeException(
                             TradeException.Reason.UNANSWERED, "no node answered. It is safe to submit again"));
+        }
+
+        private int report(AmendmentDraft draft, Optional<AmendmentRefusal> refusal) {
             if (refusal.isEmpty()) {
                 return report(
                         draft,
