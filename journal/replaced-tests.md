@@ -1369,7 +1369,6 @@ Where recoveries are allowed, the checkers' chain ends at the last attested bloc
 `ForkedOrderingTest.atMostOneOfTwoConflictingTransfersIsSaved` demands that honest executors echo both branches, and left that to a race. With 1 of 4 shown the rival, that executor took the rival at 937 ms, its three peers echoed the other block from 940 ms, and it rightly joined them at 942 ms without having echoed the rival.
 The adversary now keeps peers' messages from such an executor until it has echoed the rival. The seed, the six cases and the assertions are the same.
 `aForkIsNoticedWhetherOrNotTheRivalIsEchoed` keeps the old schedule in all six cases, and demands the same number of saved transfers, the alarm and the evidence. A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed.
-Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. No second reader has checked this yet.
 
 ## Lying executors that never offered a false proof
 
