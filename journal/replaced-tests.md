@@ -1339,6 +1339,8 @@ The third no longer limits how much a node owes, but that queue is on disk.
 
 Seed 1145 of the small chaos runs failed, because an orderer that counted as honest again still had the switch `censor` of the leaver in its seat, and sent a vote that it had not synced.
 `MovingLiar` now clears all of a seat's switches as it gives the seat back. No checker, limit or draw changed.
+A second reader agrees: a node that is judged as honest must have no lie switched on, and the liar's stay is as long as before.
+
 ## A ready orderer above the attested chain
 
 Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and says nothing of those above.
@@ -1351,18 +1353,17 @@ A second reader went through the changed tests up to `4f74ac38`, apart from thos
 | Test | Verdict |
 |---|---|
 | `HalfPaceTest` | **Loosened after it failed,** in `ea104e13`: a wait of 574 ms broke its limit of 500, which became a 90th percentile of 350. Its count of copies does not bound the rest, since a client may hold back its copy of a reported parcel. It now also demands that every wait is under the client's deadline of 700 ms. That is still weaker than at first |
-| `ForwardedPiecesTest` | It follows the product's limit, as before. With four holders that grew from 1 to 10 MiB each. All of them together keep at most 60 MiB, and the heap allows for 80 |
+| `ForwardedPiecesTest` | It followed the product's limit from 1 to 10 MiB for each of four holders. `8d38d309` restored the old workload, and a small limit for pieces that only liars may have sent |
 | `TradePropertiesTest`, `ChaosRun`'s tunings | Blocks no longer run in slices, so none are drawn |
 | The planted bug `refusal-waits-for-the-hedge` | It moved with its line, and `RequesterTest` must now catch it. `RefusingPeersTest` is unchanged |
 
 ## Nemesis on closed history
 
-A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed. Its last inspections counted only a database's rows, which a closed volume leaves. Without a closed volume they demand what they did.
+No second reader has checked this yet. Its last inspections counted only a database's rows, which a closed volume leaves. Without a closed volume they demand what they did.
 
 - *ready-is-whole* now counts the files too, and demands a row for each block or batch above them. For what is inside a file it relies on `inspect`'s checksums, which is weaker than counting pieces.
 - *unordered-pieces-go* allows only as many pieces in the database as there are batches above the packs.
 - *inspect-is-harmless* demands exit code 1, and no longer 0, while a file that the nemesis spoiled is unrepaired. *no-false-loss* lets only such a file's node call a file damaged.
-Where recoveries are allowed, the checkers' chain ends at the last attested block. `TruthfulReadiness` threw for a wiped orderer that was ready above it. In those scenarios it now demands every block of that chain, and none above. A second reader found the two together as strict: the old schedule still runs, and must now raise the alarm whatever was echoed.
 
 ## A rival that was never echoed
 
@@ -1374,4 +1375,6 @@ The adversary now keeps peers' messages from such an executor until it has echoe
 
 `SuccessiveAttacksTest` failed because no holder had refuted a false proof. None had been sent. `FalseAttestor` first accused every lane 50 ms after it began, with made-up headers unless it had overheard a batch by then. Holders asked, got nothing, and rightly asked no more for 10 s, which outlasts an attack. So the test passed only by the phase of the first batch: two of seeds 1 to 6 failed.
 
-A liar of even index now opens with overheard batches alone, and accuses every lane 1.25 s later. If it overhears none, it accuses every lane after 1.25 s. Liars of odd index are as before, so holders meet both false proofs and silence. Merely delaying the accusation of every lane still failed one seed in six, since holders may ask about a made-up lane first. The test and the nodes did not change. No second reader has checked this yet.
+A liar of even index now opens with overheard batches alone, and accuses every lane 1.25 s later. If it overhears none, it accuses every lane after 1.25 s. Liars of odd index are as before, so holders meet both false proofs and silence. Merely delaying the accusation of every lane still failed one seed in six, since holders may ask about a made-up lane first. The test and the nodes did not change.
+
+A second reader found the assertions as strict, and the attack more certain to offer a false proof. One thing is weaker: liars no longer all accuse every lane at the same moment, and one of even index never does so in an attack of under 1.25 s.
