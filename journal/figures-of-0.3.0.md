@@ -84,3 +84,47 @@ The fourth run was of all the ways, and all its 2,083,440 entries were right. It
 
 256 callers of bulks got less than in [any run of 28fd7362](ways-in.md#measured), on another machine.
 `measure-payers start --keys 2000000 --steps 1` was cut off after about 70 s, before its first figure. So the rate of reading keys is not measured since [the cache's writes changed](quick-commands.md#a-large-pay-and-the-key-cache).
+
+## A burst of 30 s, after the default warm-up
+
+ffd76052 has [the half pace](half-pace.md), and halves send windows under overload. The machine had only AVX2. 9fc37213 again ran without `--keyed`.
+
+```sh
+./granary bench --size full --accounts 2000000 --signing each --keyed --rate 15000 --duration 70 --burst 25:30:40000
+```
+
+Waits are in ms, by due time, and rates are by the time of saving. Both are from `transfers.csv`, as are 9fc37213's counts of late transfers.
+A phase's worst p99 is of its worst member in its worst 10 s, counted from the phase's start.
+
+| | 9fc37213 | ffd76052 | 9fc37213 | ffd76052 | 9fc37213 | ffd76052 |
+|---|---:|---:|---:|---:|---:|---:|
+| Host wait, s | 115.2 | 10.8 | 2.9 | 0.9 | 0.6 | 0.7 |
+| Due but unanswered, 50 s into the warm-up | 509,600 | 299,102 | 418,539 | 200,830 | 322,609 | 155,132 |
+| **15,000 a second, 0 to 25 s:** saved a second | 12,026 | 14,852 | 14,277 | 14,817 | 14,351 | 14,827 |
+| Median | 4,305 | 338 | 2,384 | 184 | 1,112 | 182 |
+| Worst p99 | 26,155 | 2,400 | 6,513 | 454 | 3,778 | 502 |
+| **40,000, 25 to 55 s:** saved a second | 8,541 | 23,510 | 18,014 | 34,302 | 29,178 | 30,519 |
+| Median | 45,249 | 8,528 | 16,569 | 2,038 | 5,173 | 3,543 |
+| Worst p99 | 80,600 | 39,358 | 48,877 | 22,863 | 34,442 | 26,391 |
+| Answered a second in its first 5 s | 11,724 | 14,974 | 14,063 | 23,716 | 17,189 | 19,145 |
+| In its best 5 s | 12,334 | 27,647 | 22,200 | 40,997 | 34,374 | 36,661 |
+| Waiting at its end | 1,020,408 | 498,259 | 679,257 | 175,850 | 341,309 | 289,216 |
+| **15,000, 55 to 70 s:** saved a second | 11,288 | 25,883 | 18,832 | 26,365 | 25,865 | 29,727 |
+| Median | 45,980 | 8,979 | 17,760 | 555 | 3,860 | 1,067 |
+| Worst p99 | 69,030 | 25,813 | 39,275 | 11,863 | 23,429 | 17,462 |
+| **The whole run:** the last save, s | 125.1 | 81.6 | 95.0 | 71.1 | 79.5 | 73.2 |
+| Late in a million | 998,580 | 761,254 | 936,145 | 357,779 | 806,527 | 623,368 |
+| Over 5 s | 1,510,227 | 1,138,677 | 1,327,197 | 255,311 | 727,485 | 460,676 |
+| Blocks a second | 4.3 | 4.6 | 4.2 | 6.7 | 4.0 | 6.6 |
+| Cores: ordering | 7.3 | 5.3 | 7.4 | 5.6 | 7.3 | 5.7 |
+| Storage | 6.3 | 5.1 | 6.1 | 5.4 | 6.0 | 5.4 |
+| Execution | 10.7 | 12.2 | 11.2 | 11.6 | 11.4 | 11.9 |
+| Clients | 3.5 | 3.2 | 3.2 | 3.2 | 2.8 | 3.2 |
+
+No run was cut off. Each saved all 1,799,950 transfers, with no violation and every balance checked.
+
+- **With only AVX2, neither commit carries the burst.** ffd76052's worst p99 was 23 to 39 s, where the target is 1 s. [The runs that did carry it](half-pace.md#results) were on another machine, with AVX-512.
+- **ffd76052 waited less in every phase of every pair,** with payment keys. But the ranges overlap in the burst: its worst run saved less than 9fc37213's best.
+- **The machine's speed drifted.** 9fc37213's rate in the burst more than trebled from its first run to its last. In the last pair, which had the least host wait, ffd76052 saved only 5% more.
+- **The warm-up overloads both commits,** since it climbs to 40,000. ffd76052 was back to normal waits at time 0 in two runs of three, and 9fc37213 in none.
+- **The burst still begins with a dip,** of 15,000 to 24,000 a second for 5 s. That alone leaves 86,000 to 129,000 waiting.
