@@ -87,7 +87,7 @@ The fourth run was of all the ways, and all its 2,083,440 entries were right. It
 
 ## A burst of 30 s, after the default warm-up
 
-ffd76052 has [the half pace](half-pace.md), and halves send windows under overload. The machine had only AVX2. 9fc37213 again ran without `--keyed`.
+ffd76052 has [the half pace](half-pace.md). The machine had only AVX2. 9fc37213 again ran without `--keyed`.
 
 ```sh
 ./granary bench --size full --accounts 2000000 --signing each --keyed --rate 15000 --duration 70 --burst 25:30:40000
