@@ -1,5 +1,38 @@
 # The promises, checked on real processes
 
+## On `4f74ac38` and `5d9e538b`, with closed history and recovery by epoch
+
+A model that wrote none of the product's changes recorded and judged these runs. Both had 4/4/4 nodes and three gateways, on 32 cores at a load of 90 to 330.
+
+```sh
+run --liars --cuts --amend --disaster wipe-ordering --disaster wipe-execution --ordeals none --up='--volume-blocks 16' ...
+```
+
+**No check objected. No payment was lost or made twice, and no answer was wrong or stale.** *Held* means only that these runs did not break it.
+
+| Commit | Options | Places judged | Transactions audited | Closed volumes | Epochs begun |
+|---|---|---:|---:|---:|---|
+| `4f74ac38`, with the nemesis of `7af370fb` | `--seed 12001 --minutes 6` | 59,831 | 102,752 | 131 | 5. One replaced all executors |
+| `5d9e538b` | `--seed 12002 --minutes 3.5` | 52,670 | 94,004 | 95 | 4. One replaced all of storage |
+
+The first was started twice, and stopped before any storm the first time, to add the checks of closed history. `scripts/check-under-faults` passed on `3a1ca726`, with standard volumes.
+
+| Promises | Verdict in both together |
+|---|---|
+| P85, P86 | Held through two losses of all orderers and two of all executors. `amend --recover` took 23 and 18 s. Wiped executors saved a new payment after 25 and 13 s |
+| P92 to P95 | Held. Too few signatures, lies with retired keys, and short receipts were not tried |
+| P74 | Held. 19 files that were deleted under running nodes were back within 6 s, and 19 with a flipped bit were repaired by the end. Two damaged databases were replaced |
+| P78, P102 | Held. Two audits from genesis and six from checkpoints reached the sealed root, and two altered checkpoints were refused. The month, and `--to`, were not checked |
+| P22, P33, P34, P42, P50, P51 | Held on retries, feeds and statements that were minutes old, from closed volumes |
+| Others that a check names | No check objected |
+| P9, P11 to P13, P19, P21, P47, P70, P71, P83, P84, P87 to P91, P96, P100, P101 | **Not checked.** There were no ordeals, strangers, drills, `--sql`, `--clocks` or run of seven. So the wait at half pace and the dispersers' reports under overload were not judged |
+
+The six new forgeries were caught on the first record, and so were the seven older ones of [the checks that changed](replaced-tests.md#nemesis-on-closed-history). The others were not tried.
+No spoiled file lasted until an inspection, so only a forgery exercised the demand that `inspect` reports one.
+
+Of the promises of `9fc37213`, none was dropped. The changelog lacked the half pace, which adds 0.4 s to the bound on the wait (P19), and had lost the three conditions of epochs. It has them all now.
+P76 no longer says that the pieces of a given-up block are kept for ever, since packing deletes them. `9fc37213` did not promise that. [B1184](bugs/B1184-a-sector-costs-unconverted-history.md) is open.
+
 ## On `8abf96cc` to `64d3b868`, with the speed work and epochs
 
 A model that wrote none of those changes recorded and judged these runs. It did write the fixes of B941 and B942. All had 4/4/4 nodes and three gateways, on 32 cores at a load of up to 440.
