@@ -72,3 +72,23 @@ Single runs are noisy: `bare-quorum-and-burst` gave 1,864 ms and none late a few
   Taking away any one of three rules gave 86,000 to 98,000. The trace showed two honest leaders whose full blocks, after failed views, missed the deadline.
 - **So a block after a failed view now fills at most two thirds of the certificate.** That gave 71,000 and a median of 1,084 ms. `flood-and-stall` went from 166,000 to 115,000.
 - **Ten faulty leaders in a row remain.** They take 1.75 s, which with the usual 0.45 s is late. Only a shorter deadline would help, and that would fail honest leaders on a busy machine. It was not tried.
+
+## The drill at full size, on one machine
+
+One run of 477cf7fb, on 32 quiet cores with AVX-512: `scripts/drill --size full --warmup 70`. Every transfer was saved, with no violation. **655,545 in a million were late, and 1,150,799 took over 5 s.**
+
+| Part | Late | Longest, s |
+|---|---:|---:|
+| `restart` | 718,489 | 48.9 |
+| `slow` | 391,751 | 61.5 |
+| `site` | 605,189 | 76.1 |
+| `wipe` | 90,784 | 57.4 |
+| `replace` | 124,468 | 35.6 |
+
+The simulator had no late transfer, but it gives each node its own processors, and charges nothing for a JVM's start. Here the saved rate sank from 15,000 a second to 7,000 during the restarts, and the backlog never ended.
+So the later rows say little about their own faults. While a quarter of the nodes were silent, the rest saved 42,000 a second.
+
+Storage took 12.2 cores, where it takes 4.4 at that rate without faults, and an executor needed 558 ms to fetch and check a batch, where it needs 16. We have no profile. The suspects are the holders' repair,
+which reads twenty pieces for each that it missed, and 104 cold JVMs in 72 s.
+
+A question for separate machines: does the drill meet its target when a node that starts or repairs takes no processor from the others?
