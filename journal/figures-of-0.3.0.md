@@ -128,3 +128,42 @@ No run was cut off. Each saved all 1,799,950 transfers, with no violation and ev
 - **The machine's speed drifted.** 9fc37213's rate in the burst more than trebled from its first run to its last. In the last pair, which had the least host wait, ffd76052 saved only 5% more.
 - **The warm-up overloads both commits,** since it climbs to 40,000. ffd76052 was back to normal waits at time 0 in two runs of three, and 9fc37213 in none.
 - **The burst still begins with a dip,** of 15,000 to 24,000 a second for 5 s. That alone leaves 86,000 to 129,000 waiting.
+
+## Single payments, commands and a gateway's start
+
+These ran on 4/4/4 with 10,000 accounts and only AVX2. A short script called the functions of `scripts/payers`: 64 callers warmed the gateway for 10 s, then one paid for 20 s, and eight for 8 s.
+It then timed each command twice. The loads differ only in length from those of the first command here.
+
+```sh
+scripts/measure-payers singles --warmup 10 --seconds 20 --load 1x1 --load 8x1 --load 64x1    # which ends with 64 callers again
+scripts/measure-payers start --keys 4000000 --steps 1
+```
+
+| | 9fc37213 | ad9612db | 9fc37213 | ad9612db | 9fc37213 | ad9612db |
+|---|---:|---:|---:|---:|---:|---:|
+| Host wait, s, with the starts below | 4.4 | 8.5 | 2.0 | 0.9 | 0.3 | 4.0 |
+| One caller: median; p99, ms | 123; 168 | 43; 137 | 120; 166 | 43; 142 | 110; 164 | 46; 135 |
+| Eight callers | 200; 208 | 100; 117 | 199; 213 | 100; 117 | 200; 208 | 100; 110 |
+| The warm-up's 64, from cold | 201; 452 | 101; 383 | 201; 537 | 100; 469 | 200; 433 | 102; 504 |
+| `transfer`, s | 2.47, 2.45 | 1.19, 1.17 | 2.56, 2.48 | 1.17, 1.11 | 2.38, 2.55 | 1.18, 1.20 |
+| `balance` | 2.40, 2.12 | 1.06, 1.01 | 2.47, 2.16 | 0.91, 1.05 | 2.32, 2.28 | 1.03, 1.00 |
+| `pay` of one row | 3.93, 3.44 | 1.48, 1.59 | 3.85, 3.55 | 1.47, 1.48 | 3.64, 3.55 | 1.57, 1.48 |
+| Entries in the feeds, all right | 6,854 | 13,520 | 6,784 | 13,102 | 7,084 | 12,870 |
+
+No run was cut off, and the 1,000 balances that each read were right.
+
+- **A single payment waits less than with 9fc37213,** which was the target. One caller makes only about 120 to 200 payments in a run, so its p99 is about the second longest wait.
+  It pauses at random between them. Eight callers do not, so they fall in step with the ticks.
+- **`transfer` misses its 1 s** by 0.18 s at the median, and `balance` by 0.02. `pay` met its 1.5 s in four tries of six.
+
+Each of ad9612db's turns then filled a new log with 4 million keys, and timed a gateway from the command that starts it to its first settled payment.
+[As before](key-log.md#reading-a-log-into-a-cache), the rate is the keys over the time that a start without a cache takes beyond one with it.
+
+| Turn | With a cache, s | Without | Keys a second | Peak memory without, MiB |
+|---:|---:|---|---|---|
+| 1 | 4.00 | 8.75, 9.25, 9.86 | 842,000, 762,000, 683,000 | 578, 592, 444 |
+| 2 | 3.20 | 7.76, 7.29, 7.54 | 877,000, 978,000, 922,000 | 602, 579, 630 |
+| 3 | 3.68 | 8.90, 8.12, 8.16 | 766,000, 901,000, 893,000 | 459, 619, 597 |
+
+**Both targets are met in all nine starts:** 500,000 keys a second, and a payment within 10 s. The median is 877,000, where 476c0e0f read 473,000 on another machine.
+Over the whole start, with nothing subtracted, the rates are 406,000 to 549,000. The cache had 532 MiB of tables each time, and the 1,000 balances that were read were right.
