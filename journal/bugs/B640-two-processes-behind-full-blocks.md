@@ -50,8 +50,8 @@ Lanes with piles share the turns with lanes that have dear batches, which can ma
 
 ## Tests
 
-`ScatteredJunkTest.aLaneOfTwoProcessesIsOrderedWithinTheBoundWhileAllOthersFillTheBlocks` fails without the fix. Its limit is the 1.52 s of the whole wait. `soItIsAfterOrderingHasStalled` is marked as a known bug.
-So is `soIsALaneOfThreeReplicasOnSlowerLinks`: [three processes](../three-replicas.md) take up to 1.8 s on 45 ms links with no stall.
+`ScatteredJunkTest.aLaneOfTwoProcessesIsOrderedWithinTheBoundWhileAllOthersFillTheBlocks` fails without the fix. Its limit is the 1.52 s of the whole wait. `soItIsAfterOrderingHasStalled` was marked as a known bug until the second fix.
+So was `soIsALaneOfThreeReplicasOnSlowerLinks`: [three processes](../three-replicas.md) take up to 1.8 s on 45 ms links with no stall.
 `HeavyMemberTest`, `BurstBeforeTenLeadersTest` and `HoardingMembersTest` pass unchanged. With the load of the first, `flood-and-stall.csv` gave 3.0 s, `searched-void-and-hoard.csv` with seed 2 gave 2.8 s,
 `searched-bare-quorum-and-flood.csv` 3.1 s and `searched-hoard-and-stall.csv` 2.8 s, where the bound allows 4.22 s. The other files of attacks were not run.
 
