@@ -29,8 +29,11 @@ import tools.jackson.databind.json.JsonMapper;
  * Stores the API tokens that an operator has made, one file for each. A token contains its own name, and its file is
  * read for every request. So a token that another process creates or revokes takes effect at once. The folder can be
  * copied to the member's other gateways, and {@link Revocations} keeps any copy from reviving a token.
+ *
+ * @param shared a read-only folder of further tokens. A file in {@code folder} outranks one there, which is how one of
+ *     those is marked as revoked
  */
-public record TokenStore(Path folder) {
+public record TokenStore(Path folder, Optional<Path> shared) {
     static final String SHA256 = "[0-9a-f]{64}";
 
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
@@ -40,11 +43,20 @@ public record TokenStore(Path folder) {
     /** An empty file, named by a hash, stands for a revoked token that has no file, until the ledger has its note. */
     private static final String RETIRED = ".retired";
 
+    public TokenStore(Path folder) {
+        this(folder, Optional.empty());
+    }
+
     /**
      * Returns the new token, which cannot be shown again. A name is never reused, so that the access log is
      * unambiguous.
      */
     public String create(String name, TokenGrant grant, Optional<Instant> expires) {
+        if (shared.isPresent()) {
+            throw new SetupException(
+                    "no other replica would know a token that is made here. Make it in the member's own folder, and add its file to "
+                            + shared.get());
+        }
         if (List.of(ApiCaller.ANONYMOUS, ApiCaller.OPERATOR.name()).contains(name)) {
             throw new SetupException("the gateway itself uses the name '" + name + "'. Choose another");
         }
@@ -55,11 +67,13 @@ public record TokenStore(Path folder) {
 
     /** Revokes the token in this folder, durably. Other gateways learn of that only from {@link Revocations}. */
     public IssuedToken revoke(String name) {
-        IssuedToken revoked = find(name)
-                .orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder))
-                .revokedAt(now());
+        IssuedToken revoked = named(name).revokedAt(now());
         write(revoked, true);
         return revoked;
+    }
+
+    public IssuedToken named(String name) {
+        return find(name).orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder));
     }
 
     public List<IssuedToken> all() {
@@ -90,7 +104,7 @@ public record TokenStore(Path folder) {
     }
 
     List<String> retired() {
-        return namesEndingIn(RETIRED);
+        return namesIn(folder, RETIRED);
     }
 
     void forgetRetired(String sha256) {
@@ -102,10 +116,13 @@ public record TokenStore(Path folder) {
     }
 
     List<String> names() {
-        return namesEndingIn(SUFFIX);
+        return Stream.concat(Stream.of(folder), shared.stream())
+                .flatMap(place -> namesIn(place, SUFFIX).stream())
+                .distinct()
+                .toList();
     }
 
-    private List<String> namesEndingIn(String suffix) {
+    private static List<String> namesIn(Path folder, String suffix) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(file -> file.endsWith(suffix))
@@ -138,7 +155,11 @@ public record TokenStore(Path folder) {
     }
 
     Optional<IssuedToken> find(String name) {
-        Path file = fileOf(name);
+        Path own = fileOf(name);
+        return read(name, own).or(() -> shared.flatMap(place -> read(name, place.resolve(own.getFileName()))));
+    }
+
+    private static Optional<IssuedToken> read(String name, Path file) {
         try {
             return Optional.of(IssuedToken.read(name, JsonMapper.shared().readTree(Files.readAllBytes(file))));
         } catch (NoSuchFileException _) {

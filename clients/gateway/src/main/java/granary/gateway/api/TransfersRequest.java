@@ -108,8 +108,7 @@ final class TransfersRequest implements PaymentRequest {
             TransferOrder order = orders.get(place);
             PayerReader.Payer payer = payer(known, order.from());
             try {
-                TransactionBody direct =
-                        order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
+                TransactionBody direct = order.body(payer, means.genesis(), spending, call.dailyLimits(), stamp);
                 bodies.put(
                         place,
                         Optional.ofNullable(payeeAssets.get(order.to()))

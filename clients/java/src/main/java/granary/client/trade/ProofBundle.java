@@ -10,6 +10,7 @@ import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
+import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -33,8 +35,14 @@ public final class ProofBundle {
         RecordProof record(RecordKey key);
     }
 
+    /** A source of verified entries, by their account and their number in its member's feed. It may give another account's entry. */
+    public interface Entries {
+        Optional<EntryProof> entry(Account account, long sequence);
+    }
+
     private final Supplier<Epoch> known;
     private final Source source;
+    private final Entries entries;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
 
     public ProofBundle(Epoch known, Source source) {
@@ -43,6 +51,12 @@ public final class ProofBundle {
 
     /** @param known gives an epoch that is no older than any proof which the source has returned */
     public ProofBundle(Supplier<Epoch> known, Source source) {
+        this(known, source, (_, _) -> Optional.empty());
+    }
+
+    /** Only a bundle with a source of entries can make a return. */
+    public ProofBundle(Supplier<Epoch> known, Source source, Entries entries) {
+        this.entries = entries;
         this.known = known;
         this.source = source;
     }
@@ -58,7 +72,10 @@ public final class ProofBundle {
             throw new IllegalArgumentException("the client is of another network");
         }
         return new ProofBundle(
-                client::epoch, key -> await(client.record(key, timeLeft.get())).proof());
+                client::epoch,
+                key -> await(client.record(key, timeLeft.get())).proof(),
+                (account, sequence) -> await(client.feed(account.member(), sequence, Duration.ZERO, timeLeft.get()))
+                        .first());
     }
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
@@ -115,6 +132,13 @@ public final class ProofBundle {
                 .record(Hold.class)
                 .orElseThrow(() -> Reason.UNKNOWN_HOLD.because(
                         "there is no hold " + id + ": it was never placed, or ended long ago"));
+    }
+
+    /** Returns the entry with that number, if it is this account's. */
+    public Optional<EntryProof> entry(Account account, long sequence) {
+        return sequence < 0
+                ? Optional.empty()
+                : entries.entry(account, sequence).filter(proof -> proof.entry().account() == account.number());
     }
 
     /** Returns the lowest number that this member may open above all its accounts. */

@@ -104,7 +104,8 @@ final class PaymentInitiationRun {
 
     private PaymentInitiation read() {
         try (var in = Files.newInputStream(options.file)) {
-            return Pain001.read(in.readNBytes(Pain001.MAX_BYTES + 1));
+            Pain001.requireLength(Files.size(options.file));
+            return Pain001.read(in, _ -> {});
         } catch (MalformedException e) {
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
@@ -117,7 +118,7 @@ final class PaymentInitiationRun {
         try {
             session.remember(report.height());
             if (options.reportFile != null) {
-                AtomicFile.write(options.reportFile, Pain002.write(report, System.currentTimeMillis()));
+                AtomicFile.write(options.reportFile, Pain002.of(report, System.currentTimeMillis())::writeTo);
             }
             return true;
         } catch (IOException | SetupException e) {

@@ -37,7 +37,10 @@ record OrderSubmitter(
         // the outcome.
         common.progress(announcement(order.transaction().key().id()));
         common.sending().beginSending();
-        Answer answer = session.submit(order.transaction(), deadline.remaining());
+        return report(order, session.submit(order.transaction(), deadline.remaining()), session);
+    }
+
+    int report(SignedOrder order, Answer answer, ClientSession session) {
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
@@ -85,7 +88,7 @@ record OrderSubmitter(
     }
 
     /** The height and the position stay null unless the transaction has a place of its own. */
-    private static ObjectNode fields(TransactionId id, String outcome) {
+    static ObjectNode fields(TransactionId id, String outcome) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("id", id.toString())
