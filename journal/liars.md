@@ -69,17 +69,3 @@ The latencies of those runs are not worth recording: the machine's load average 
   has a snapshot. A test that had asked only for progress would have passed, and shown nothing.
 - "Caught" was first to be a count of blames. But an honest node may not blame another for silence, so half of the lies
   would never have been caught. Those have plain counters, which honest slowness also moves.
-
-## Subtle liars
-
-These forge nothing, and run only in the simulator. One chaos run in three, above seed 100, draws up to three of them (`SubtleFault`).
-
-| Behaviour | What the liars do | Counted as |
-|---|---|---|
-| Withheld votes | They cast every vote but those to finalize, and pass on no finalization. | withheld-finalize-vote |
-| Private finalizations | They do the same, and keep one honest orderer from voting to finalize. They then complete a finalization that no honest orderer has, show it to that orderer and to one follower, and fall silent, often for good. | private-finalization |
-| Late answers | They answer truly, after 85 to 98 percent of one of the asker's timeouts. This covers blocks, tips, pieces, snapshots, reads, feeds and results. | late-answer |
-| Old offers | They stop following the chain, and offer the tip or the snapshot at which they stand, while the honest offers are late. | old-tip-offered, old-snapshot-offered |
-| Changing seats | A liar tells one of [the named lies](../docs/liars.md) for up to three seconds. Its node then restarts on an empty disk, and counts as faulty until it is `ready`. The liar takes another seat as soon as the layer can afford it. | seat-changed |
-
-A liar that changes seats never tells `equivocate`, `uncertified`, `false-root`, `flood` or `hoard`. What those sign stays valid, so several seats would add up to more than a third.

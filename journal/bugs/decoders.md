@@ -29,16 +29,3 @@ share. The binding was not tried.
 | 30 s each: `frames`, `wire`, `layouts`, `batch` | 385,620; 215,832; 72,508; 581,553 |
 | 30 s each: `receipt`, `evidence`, `key`, `plan`, `trace`, `faults` | 300,210; 329,412; 62,606; 12,847; 15,495; 16,552 |
 | 200 s each: `machines`, `chunks`, `disks` (first form) | 551,143; 582; 774 |
-
-## The targets
-
-| Targets | Must hold |
-|---|---|
-| `frames`, `wire`, `batch`, and `layouts` (every `read(Reader)`, found by reflection) | only the documented exception; memory in proportion to the input; what decodes encodes back to the same bytes (for Protobuf, to the same message) |
-| `genesis`, `receipt`, `evidence`, `key`, `plan`, `trace`, `faults`, `names` | the same exception and memory rules; no altered receipt is believed |
-| `rules` | any operations, signed by whomever they name: the ledger never throws, and every asset adds up to what was issued |
-| `machines` | any message, from a faulty peer of each kind to every node and client: nobody throws, and transfers are still saved |
-| `chunks` | state sync ends with the true state, whatever one Byzantine peer does to the chunks that it serves |
-| `disks` | a node started on changed records finds them unreadable, stops on an invariant, or runs; it throws nothing else |
-
-`chunks` and `disks` run a whole ledger for each input, so they need long runs. A `machines` finding may depend on the inputs before it.

@@ -52,16 +52,7 @@ export function registerOf(records: RegisterRecord[], height = 3, timeMillis = N
 /** Of account 2, as a gateway sends it. */
 export function accountReply(height: number, balance: bigint, timeMillis = NOW_MILLIS): { proof: string } {
   const keys = { threshold: 1, keys: [BLOCK] };
-  const shared = {
-    type: 'account',
-    member: 0,
-    asset: 'UNIT@0',
-    status: 'open',
-    frozenByIssuer: false,
-    consentWithdrawn: false,
-    issuer: false,
-    keys,
-  } as const;
+  const shared = { type: 'account', member: 0, asset: 'UNIT@0', status: 'open', issuer: false, keys } as const;
   const accounts = [0n, 1n, 2n, 3n, 4n].map((number) => ({ ...shared, number, balance, held: 0n, entries: ZERO_HASH }));
   return { proof: toBase64(registerOf(accounts, height, timeMillis)({ type: 'account', number: 2n }, 2)) };
 }

@@ -28,7 +28,7 @@ export interface DraftSummary {
 export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSummary {
   const { body, referenced } = draft;
   const parties = partiesOf(body, referenced);
-
+  const { opensMillis, closesMillis } = windowOf(body.id, referenced.genesis.timing);
   const words = {
     reference: safeText(body.reference),
     memo: safeMemo(body.memo),
@@ -41,22 +41,10 @@ export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSumma
       const names = parties.filter((party) => party.keys.keys.includes(key)).map((party) => party.name);
       return `${state} key ${key.slice(0, 16)} for ${names.join(' and ') || 'nobody'}${yours.includes(key) ? ' (yours)' : ''}`;
     }),
-    window: windowInWords(draft),
+    window: `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`,
     cautions: cautionsOn(draft, parties),
   };
-  return { ...words, text: layOut(body, words) };
-}
-
-function windowInWords({ body, referenced, closesMillis }: Draft): string {
-  const { opensMillis } = windowOf(body.id, referenced.genesis.timing);
-  if (body.ticket === undefined) {
-    return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
-  }
-  const time = (millis: number) => instant(millis).replace(/^(.*)T(.{8}).*$/, '$2 UTC on $1');
-  return (
-    `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment ` +
-    `from ${time(opensMillis)} until then. Until it settles, any party that signs it can call it off.`
-  );
+  return { ...words, text: layOut(body.id, words) };
 }
 
 /** Whose keys are whose is the one thing here that an old proof can get wrong. */
@@ -77,13 +65,13 @@ function cautionsOn({ body, proofBundle }: Draft, parties: readonly Party[]): st
 }
 
 /** The drafter's words come first and are fenced in, so that they can neither scroll the rest away nor pass for it. */
-function layOut({ id, ticket }: Draft['body'], words: Omit<DraftSummary, 'text'>): string {
+function layOut(id: string, words: Omit<DraftSummary, 'text'>): string {
   const section = (heading: string, items: readonly string[]) =>
     items.length === 0 ? [] : ['', heading, ...items.map((item) => `  ${item}`)];
   const fenced = (text: string) => (text.match(/.{1,64}/gu) ?? []).map((line) => `| ${line}`);
   const steps = words.operations.map((sentence, step) => `${step + 1}. ${sentence}`);
   return [
-    ticket ? `Draft ${id}. It may run under another id, so ask for its outcome with this file.` : `Transaction ${id}`,
+    `Transaction ${id}`,
     ...section("Its reference, which every party's statement will show:", fenced(words.reference)),
     ...section("Its drafter's memo, which changes nothing:", fenced(words.memo)),
     ...section(steps.length === 1 ? 'It does this:' : 'It does all of this, or none of it:', steps),

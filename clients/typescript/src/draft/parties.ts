@@ -1,5 +1,5 @@
 import { memberOfAsset } from '../ledger/asset.ts';
-import { type AccountStatus, type Keyring, type Operation, originOfMember } from '../ledger/operation.ts';
+import type { AccountStatus, Keyring, Operation } from '../ledger/operation.ts';
 import type { Body } from '../ledger/transaction.ts';
 import type { ReferencedRecords } from './referenced-records.ts';
 import { safeText } from './safe-text.ts';
@@ -7,25 +7,16 @@ import { safeText } from './safe-text.ts';
 /** An account or a member without whose signature a transaction is refused. */
 export interface Party {
   readonly name: string;
-  readonly origin: bigint;
   readonly keys: Keyring;
 }
 
 /** Who must sign a body, in the order in which they come up. Where the rules leave a choice, the keys that it names decide. */
 export function partiesOf({ operations, signers }: Body, referenced: ReferencedRecords): Party[] {
   const statusSet = new Map<bigint, AccountStatus>();
-  const account = (number: bigint) => ({
-    name: `account ${number}`,
-    origin: number,
-    keys: referenced.account(number).keys,
-  });
+  const account = (number: bigint) => ({ name: `account ${number}`, keys: referenced.account(number).keys });
   const member = (number: number) => {
     const { name = '', clientKey = '' } = referenced.genesis.members[number] ?? {};
-    return {
-      name: `${safeText(name)} (member ${number})`,
-      origin: originOfMember(number),
-      keys: { threshold: 1, keys: [clientKey] },
-    };
+    return { name: `${safeText(name)} (member ${number})`, keys: { threshold: 1, keys: [clientKey] } };
   };
   const memberOf = (number: bigint) => member(referenced.account(number).member);
   const statusOf = (number: bigint) => statusSet.get(number) ?? referenced.account(number).status;
@@ -33,17 +24,12 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
   const signing = (operation: Operation): Party[] => {
     switch (operation.type) {
       case 'transfer':
-      case 'return':
         return [account(operation.from)];
       case 'place-hold':
         return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
       case 'define-asset':
         return [account(operation.issuer), member(memberOfAsset(operation.asset))];
       case 'issue':
-      case 'set-restricted':
-      case 'set-member-consent':
-      case 'set-account-consent':
-      case 'set-issuer-freeze':
         return [account(referenced.asset(operation.asset).issuer)];
       case 'redeem':
         return [account(operation.from), account(referenced.asset(operation.asset).issuer)];
@@ -69,6 +55,5 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
       }
     }
   };
-  const all = [...operations.flatMap(signing), ...[...referenced.consentingIssuers].map(account)];
-  return [...new Map(all.map((party) => [party.name, party])).values()];
+  return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
 }

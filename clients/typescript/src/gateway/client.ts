@@ -1,48 +1,32 @@
-import { fromHex, type Hex, toBase64 } from '../codec/bytes.ts';
+import { fromHex, toBase64 } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { printJson } from '../codec/json.ts';
-import { decode, encode, i64 } from '../codec/layout.ts';
+import { encode, i64 } from '../codec/layout.ts';
 import { holds, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
 import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
-import { AssetId, formatAmount } from '../ledger/asset.ts';
+import { type AssetId, formatAmount } from '../ledger/asset.ts';
 import type { Entry } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey, windowOf } from '../ledger/id.ts';
 import type { HoldId } from '../ledger/operation.ts';
-import {
-  type Account,
-  type Asset,
-  emptyBook,
-  type Hold,
-  type MemberBook,
-  RecordKey,
-  type TicketUse,
-} from '../ledger/records.ts';
+import { type Account, type Asset, emptyBook, type Hold, type MemberBook, RecordKey } from '../ledger/records.ts';
 import type { Transaction } from '../ledger/transaction.ts';
-import { type AssetEntry, type AssetFeedPage, placeOf } from '../proof/asset-feed.ts';
-import { type FeedPage, FeedProof } from '../proof/feed.ts';
-import type { Listed, ListPage, Selection } from '../proof/list.ts';
-import { type Reading, verifyAssetFeedPage, verifyFeedPage, verifyListPage, verifyRecord } from '../proof/offline.ts';
-import { type Return, returnOfFirst } from '../proof/return.ts';
+import type { FeedPage } from '../proof/feed.ts';
+import { type Reading, verifyFeedPage, verifyRecord } from '../proof/offline.ts';
 import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn, requirePresent } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
-import { entriesOf } from './follow.ts';
 import { askAcrossEpochs } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
-import { Link, proofIn, type Question, type Reply } from './link.ts';
-import { type PageOptions, pathOfList } from './list-path.ts';
+import { Link, pause, proofIn, type Question, type Reply } from './link.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
-/** A page never splits a block, and so may have 131,072 entries. */
-const MAX_STATEMENT_PAGE_BYTES = 256 * 2 ** 20;
-/** A page of an asset's feed has at most 13,500 entries, and a proof of 5 MB. */
-const MAX_ASSET_PAGE_BYTES = 24 * 2 ** 20;
 const MAX_SCALES_KEPT = 100_000;
+const QUIET_FEED_PAUSE_MILLIS = 100;
 /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
 const MAX_SEAL_AGE_MILLIS = 30_000;
 
@@ -78,7 +62,7 @@ export class GranaryClient {
   readonly #link: Link;
   readonly #floor: Floor;
   readonly #now: () => number;
-  readonly #scales = new Map<bigint | string, number>();
+  readonly #scales = new Map<bigint, number>();
 
   constructor(options: ClientOptions) {
     this.genesis = options.genesis;
@@ -158,11 +142,6 @@ export class GranaryClient {
     return this.#record({ type: 'hold', id }, `hold ${id}`, `/v1/holds/${id}`, options);
   }
 
-  /** Which transaction has used a draft's ticket. It is forgotten after the deadline, so ask `draftOutcome` instead. */
-  ticket(name: Hex, options?: CallOptions): Promise<Reading<TicketUse | undefined>> {
-    return this.#record({ type: 'ticket', name }, `ticket ${name}`, `/v1/tickets/${name}`, options);
-  }
-
   /** How long a member's feed is, how many accounts and holds it has, and its highest account (see `nextAccount`). */
   async book(member: number, options?: CallOptions): Promise<Reading<MemberBook>> {
     const read = await this.#record({ type: 'book', member }, `member ${member}`, `/v1/members/${member}`, options);
@@ -176,37 +155,17 @@ export class GranaryClient {
   }
 
   /** A member's entries as they come, until the signal aborts. To resume, give the last one's `sequence + 1`. */
-  follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
-    return entriesOf((next) => this.feed(member, next, options), cursor, options?.signal);
-  }
-
-  /** An asset's entries at all members, from about 8,000 of the ledger's. The cursor is '0' at first, or any height. */
-  async assetFeed(asset: AssetId, cursor: string, options?: CallOptions): Promise<Reading<AssetFeedPage>> {
-    encode(AssetId, asset);
-    placeOf(cursor);
-    const believe = byProof((proof) => verifyAssetFeedPage(this.genesis, asset, cursor, proof));
-    const path = `/v1/assets/${asset}/entries?proofs=true&cursor=${cursor}`;
-    return this.#read(`the feed of ${asset}`, path, unlessProblem(believe), options, MAX_ASSET_PAGE_BYTES);
-  }
-
-  /** An asset's entries as they come, until the signal aborts. To resume, give the last one's `nextCursor`. */
-  followAsset(asset: AssetId, cursor: string, options?: CallOptions): AsyncGenerator<AssetEntry, void> {
-    return entriesOf((next) => this.assetFeed(asset, next, options), cursor, options?.signal);
-  }
-
-  /** A page of a member's accounts, an asset's holders or an account's holds, proven complete. */
-  async list<S extends Selection>(
-    selection: S,
-    page: PageOptions = {},
-    options?: CallOptions,
-  ): Promise<Reading<ListPage<Listed<S>>>> {
-    const floor = await this.#floor.height();
-    const believe = byProof((proof) => {
-      const read = verifyListPage(this.genesis, selection, page.cursor, proof);
-      requireAtFloor(read.value.floorHeight, floor);
-      return read;
-    });
-    return this.#read(`a list of ${selection.type}`, pathOfList(selection, page), unlessProblem(believe), options);
+  async *follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
+    for (let next = cursor; !options?.signal?.aborted; ) {
+      try {
+        const { value: page } = await this.feed(member, next, options);
+        next = page.nextCursor;
+        yield* page.entries;
+        if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
+      } catch (error) {
+        if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
+      }
+    }
   }
 
   /**
@@ -221,14 +180,13 @@ export class GranaryClient {
     const asked = BigInt(number);
     const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: 'false' });
     if (period.toMillis !== undefined) query.set('to', instant(period.toMillis));
-    if (period.limit !== undefined) query.set('limit', `${period.limit}`);
     const believe = (reply: Reply) => statementIn(this.genesis, asked, period, reply);
     return this.#read(
       `account ${asked}'s statement`,
       `/v1/accounts/${asked}/statement?${query}`,
       believe,
       options,
-      period.limit === undefined ? MAX_STATEMENT_BYTES : MAX_STATEMENT_PAGE_BYTES,
+      MAX_STATEMENT_BYTES,
     );
   }
 
@@ -258,19 +216,6 @@ export class GranaryClient {
     // A later entry can prove the transaction's entries beside an account that was read before them.
     await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
-  }
-
-  /**
-   * The operation that pays back the payment which made an entry of the payee's: so many minor units of it, or else all.
-   * Sign it with the payee's keys, and submit it as any other.
-   */
-  async returnOf(
-    entry: Pick<Entry, 'account' | 'member' | 'sequence'>,
-    amount?: bigint,
-    options?: CallOptions,
-  ): Promise<Return> {
-    const { proof } = await this.feed(entry.member, entry.sequence, options);
-    return returnOfFirst(this.genesis, decode(FeedProof, proof), entry.account, amount);
   }
 
   #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
@@ -313,12 +258,11 @@ export class GranaryClient {
     const known = this.#scales.get(number);
     if (known !== undefined) return known;
     const { value: account } = await this.account(number, options);
-    wellFormed(account !== undefined, `there is no account ${number}`);
-    const scale = this.#scales.get(account.asset) ?? (await this.asset(account.asset, options)).value?.goods.scale;
-    wellFormed(scale !== undefined, `there is no asset ${account.asset}`);
+    const asset = account && (await this.asset(account.asset, options)).value;
+    wellFormed(asset !== undefined, `there is no account ${number}`);
     if (this.#scales.size >= MAX_SCALES_KEPT) this.#scales.clear();
-    this.#scales.set(number, scale).set(account.asset, scale);
-    return scale;
+    this.#scales.set(number, asset.goods.scale);
+    return asset.goods.scale;
   }
 
   async #record<K extends RecordKey>(key: K, about: string, path: string, options?: CallOptions) {
@@ -379,15 +323,7 @@ function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | und
   };
 }
 
-/** A problem's proof is of a record that is missing, and must not be taken for a false page. */
-function unlessProblem<T>(believe: (reply: Reply) => T | undefined): (reply: Reply) => T | undefined {
-  return (reply) => (reply.code === undefined ? believe(reply) : undefined);
-}
-
-export async function within<T>(
-  options: CallOptions | undefined,
-  run: (deadline: AbortSignal) => Promise<T>,
-): Promise<T> {
+async function within<T>(options: CallOptions | undefined, run: (deadline: AbortSignal) => Promise<T>): Promise<T> {
   const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
   const deadline = new AbortController();
   const end = () => deadline.abort();

@@ -28,7 +28,6 @@ const STATEMENT_KINDS = {
   charter: 12,
   openingEcho: 15,
   adoption: 19,
-  list: 25,
 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;

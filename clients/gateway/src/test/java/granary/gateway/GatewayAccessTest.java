@@ -50,15 +50,10 @@ class GatewayAccessTest extends SilentLedgerFixture {
                 .map(right -> right == Permission.NONE ? "" : create(right.toString(), TokenGrant.unlimited(right)))
                 .toList();
         described().forEach((route, operation) -> {
-            List<String> anyOf = operation.get("security").findValues("token").stream()
-                    .map(rights -> rights.get(0).stringValue())
-                    .toList();
+            String needed = operation.at("/security/0/token/0").asString("none");
+            boolean enough = false;
             for (Permission right : Permission.values()) {
-                boolean enough = anyOf.isEmpty()
-                        || right == Permission.SIGN
-                        || anyOf.contains(right.toString())
-                        || (anyOf.contains("read") && right != Permission.NONE)
-                        || (anyOf.contains("send") && right.signs());
+                enough |= right.toString().equals(needed);
                 // No route knows this parameter, so whoever is let in is told so at once.
                 assertThat(code(send(to(route, "?x=1", tokens.get(right.ordinal())))))
                         .as("%s with the right %s", route, right)
@@ -73,7 +68,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
 
     @Test
     void aTokenForOneAccountIsRefusedByEveryRouteThatWouldShowAnother() {
-        String token = create("customer", new TokenGrant(Set.of(Permission.READ), Set.of(7L), Map.of(), Map.of()));
+        String token = create("customer", new TokenGrant(Permission.READ, Set.of(7L), Map.of()));
         var served = new TreeSet<String>();
         described().forEach((route, operation) -> {
             boolean waits = operation.path("parameters").toString().contains("parameters/wait");
@@ -89,13 +84,11 @@ class GatewayAccessTest extends SilentLedgerFixture {
                         "genesis",
                         "handovers",
                         "errors",
-                        "token",
                         "assets",
                         "assets/{id}",
                         "holds/{id}",
                         "keys/{key}",
                         "members/{member}",
-                        "tickets/{name}",
                         "payment-files/{message_id}",
                         "transactions/{origin}/{id}/{bodyHash}");
         assertThat(code(send(with(token, "/v1/accounts/7?wait=1")))).isEqualTo("unanswered");
@@ -104,7 +97,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
     @Test
     void aTokenEndsWhenItIsRevokedOrExpiresOrItsFileIsDamagedAndItsNameIsNotUsedAgain() throws IOException {
         String revoked = create("revoked", TokenGrant.unlimited(Permission.READ));
-        String damaged = create("damaged", new TokenGrant(Set.of(Permission.READ), Set.of(0L), Map.of(), Map.of()));
+        String damaged = create("damaged", new TokenGrant(Permission.READ, Set.of(0L), Map.of()));
         String kept = config.tokens()
                 .create(
                         "kept",

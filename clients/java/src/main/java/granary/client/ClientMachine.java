@@ -6,7 +6,6 @@ import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
-import granary.client.answer.StatementSize;
 import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OutcomeResolver;
 import granary.client.outcome.TransactionWatcher;
@@ -19,11 +18,9 @@ import granary.client.peer.LinkProbe;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.client.peer.WatchCounter;
-import granary.client.read.AttestedKeysReader;
 import granary.client.read.FeedPageReader;
 import granary.client.read.IndexerClient;
 import granary.client.read.KeyLogReader;
-import granary.client.read.ListReader;
 import granary.client.read.PresentHeight;
 import granary.client.read.RangeQuery;
 import granary.client.read.RecordReader;
@@ -42,8 +39,6 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.list.ListPage;
-import granary.protocol.list.ListQuery;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
@@ -58,10 +53,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
-import granary.protocol.statement.AssetFeedPage;
-import granary.protocol.statement.EntryPlace;
 import granary.protocol.statement.FeedPage;
-import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
@@ -77,7 +69,7 @@ import java.util.function.Predicate;
  */
 public final class ClientMachine implements Machine {
     /**
-     * Requests for key logs and lists' records are numbered from here, apart from those for entries. Every executor has those, and
+     * Requests for key logs are numbered from here, apart from those for entries. Every executor has the key logs, and
      * only some have the index, so each has its own failover and request numbers.
      */
     private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
@@ -116,8 +108,6 @@ public final class ClientMachine implements Machine {
     private StatementAssembler statements;
     private VerifiedReader reads;
     private RefusalReader refusals;
-    private AttestedKeysReader attestedKeys;
-    private ListReader lists;
     private PresentHeight present;
 
     /** @param memberKey the present client key of the member. It signs the headers of the member's own batches */
@@ -189,8 +179,6 @@ public final class ClientMachine implements Machine {
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
         present = new PresentHeight(verifier, host, responseVerifier, peerHealth, floor);
         refusals = new RefusalReader(epoch, host);
-        attestedKeys = new AttestedKeysReader(verifier, host, responseVerifier, peerHealth);
-        lists = new ListReader(verifier, host, responseVerifier, floor, attestedKeys, keyLogServers, indexers);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
         epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
         calls.enter(epoch, epochCheck, floor);
@@ -253,21 +241,6 @@ public final class ClientMachine implements Machine {
         calls.read(timeoutMillis, answer, (millis, done) -> keyLogs.page(log, from, waitMillis, millis, done));
     }
 
-    /** Serves {@link GranaryClient#list}. */
-    public void list(ListQuery first, long timeoutMillis, Consumer<Optional<ListPage>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> lists.page(first, millis, done));
-    }
-
-    /** Serves {@link GranaryClient#assetFeed}. */
-    public void assetFeed(
-            AssetId asset,
-            EntryPlace cursor,
-            long waitMillis,
-            long timeoutMillis,
-            Consumer<Optional<AssetFeedPage>> answer) {
-        calls.read(timeoutMillis, answer, (millis, done) -> lists.assetFeed(asset, cursor, waitMillis, millis, done));
-    }
-
     /** Serves {@link GranaryClient#refusals}. */
     public void refusals(RefusalQuery query, long timeoutMillis, Consumer<Optional<RefusalPage>> answer) {
         calls.read(timeoutMillis, answer, (millis, done) -> refusals.page(query, millis, done));
@@ -276,21 +249,21 @@ public final class ClientMachine implements Machine {
     /** Serves {@link GranaryClient#statement}. */
     public void statement(
             long account, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> answer) {
-        statement(account, fromMillis, toMillis, StatementSize.whole(Integer.MAX_VALUE), timeoutMillis, answer);
+        statement(account, fromMillis, toMillis, Integer.MAX_VALUE, timeoutMillis, answer);
     }
 
-    public void statement(
+    void statement(
             long account,
             long fromMillis,
             long toMillis,
-            StatementSize size,
+            int maxEntries,
             long timeoutMillis,
             Consumer<StatementAnswer> answer) {
         calls.make(
                 timeoutMillis,
                 new StatementAnswer.Unanswered(),
                 answer,
-                (millis, done) -> statements.fetch(account, fromMillis, toMillis, size, millis, done));
+                (millis, done) -> statements.fetch(account, fromMillis, toMillis, maxEntries, millis, done));
     }
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
@@ -347,7 +320,6 @@ public final class ClientMachine implements Machine {
             indexers.connected(node);
             keyLogServers.connected(node);
             refusals.connected(node);
-            attestedKeys.connected(node);
             present.connected(node);
         }
     }
@@ -405,7 +377,6 @@ public final class ClientMachine implements Machine {
             case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
             case ChainMessage.Tip tip when LinkProbe.isAnswer(tip) -> receiptWatcher.onProbeAnswer(executor, tip);
             case ChainMessage.Tip tip -> present.reply(executor, tip);
-            case ClientMessage.Listed reply -> attestedKeys.reply(executor, reply);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply ->
                 (reply.request() < FIRST_KEY_LOG_REQUEST ? indexers : keyLogServers).reply(executor, reply);

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Whoever adds a message must say in the table of costs who may send it, what it can cost, and what limits that. */
+/** Whoever adds a message must say in {@code SECURITY.md} who may send it, what it can cost, and what limits that. */
 class MessageCostsTest {
     private static final String HEADING = "## What a message can cost";
     private static final Pattern NAME = Pattern.compile("`(\\w+)`");
@@ -20,7 +20,7 @@ class MessageCostsTest {
 
     @Test
     void theTableHasOneFullRowForEveryMessageAndForNothingElse() throws IOException {
-        List<String> listed = Files.readAllLines(Path.of("../..", "journal", "message-costs.md")).stream()
+        List<String> listed = Files.readAllLines(Path.of("../..", "SECURITY.md")).stream()
                 .dropWhile(line -> !line.equals(HEADING))
                 .takeWhile(line -> line.equals(HEADING) || !line.startsWith("## "))
                 .filter(FULL_ROW.asMatchPredicate())

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,15 +44,10 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
         admit(message);
         PaymentKey file = log.names().file(messageId, message.fingerprint());
         List<Optional<KeyUse>> items = log.items(log.keys().view(timeLeft), messageId, message);
-        IntStream.range(0, items.size())
+        var _ = cancel(IntStream.range(0, items.size())
                 .filter(position -> items.get(position).isEmpty())
                 .mapToObj(position -> log.names().item(file, position))
-                .toList()
-                // A payer works from the front, and would stay ahead of a cancellation that did too.
-                .reversed()
-                .stream()
-                .gather(Gatherers.windowFixed(FilePayer.AT_ONCE))
-                .forEach(this::cancel);
+                .toList());
         return messageIn(log.keys().view(timeLeft), messageId);
     }
 

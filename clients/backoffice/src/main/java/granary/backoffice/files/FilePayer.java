@@ -48,12 +48,9 @@ public record FilePayer(
         Mandate mandate,
         Clock clock,
         Supplier<Duration> timeLeft) {
-    /** The payments of a file that are signed and awaited together. Only their statuses outlast that. */
-    public static final int AT_ONCE = 10_000;
-
     /** Opens the file unless that has been done, and decides whatever of it is undecided. */
     public StatusReport pay(PaymentInitiation file) {
-        debtorsOf(file.transfers()).forEach(mandate::requireDebtor);
+        debtorsOf(file).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);
         FileStanding standing = FileStanding.in(view, log, file);
@@ -71,7 +68,7 @@ public record FilePayer(
 
     /** Reports what has been decided of a file, and what would be if it is new. It signs nothing. */
     public StatusReport check(PaymentInitiation file) {
-        debtorsOf(file.transfers()).forEach(mandate::requireDebtor);
+        debtorsOf(file).forEach(mandate::requireDebtor);
         KeyView view = log.keys().viewNow(timeLeft);
         FileStanding standing = FileStanding.in(view, log, file);
         Optional<Rejection> rejection = switch (standing) {
@@ -125,7 +122,7 @@ public record FilePayer(
                 attempt.view().find(message).map(FileStanding::takenBy).or(() -> twin);
         FileRecord record = declined.isPresent()
                 ? declined.get()
-                : FileRecord.Opened.of(file.transfers().size(), debtorsOf(file.transfers()));
+                : FileRecord.Opened.of(file.transfers().size(), debtorsOf(file));
         return attempt.note(
                 0,
                 log.names().content(file.digest()),
@@ -144,44 +141,8 @@ public record FilePayer(
                 .boxed()
                 .toList();
         if (!undecided.isEmpty()) {
-            KeyView view = log.keys().viewNow(timeLeft);
-            // A ceiling is on all that is left of the file, and must stop it before its first part.
-            if (undecided.size() > AT_ONCE && counted.isEmpty()) {
-                new PaymentPlan(
-                                this,
-                                view,
-                                undecided.stream().map(file.transfers()::get).toList(),
-                                open.forgotten())
-                        .spend(counted);
-            }
+            log.keys().viewNow(timeLeft);
         }
-        for (int first = 0;
-                first < undecided.size() && (first == 0 || timeLeft.get().isPositive());
-                first += AT_ONCE) {
-            try {
-                decidePart(
-                        file,
-                        open,
-                        undecided.subList(first, Math.min(first + AT_ONCE, undecided.size())),
-                        counted,
-                        uses);
-            } catch (TradeException e) {
-                if (first == 0 || e.reason() != TradeException.Reason.UNANSWERED) {
-                    throw e;
-                }
-                break;
-            }
-        }
-        return report(file, uses, Collections.nCopies(uses.size(), new PaymentStatus.Pending()), 0);
-    }
-
-    /** Fills in the uses of those of these positions that are decided in time. */
-    private void decidePart(
-            PaymentInitiation file,
-            Open open,
-            List<Integer> undecided,
-            Set<CreditTransfer> counted,
-            List<Optional<KeyUse>> uses) {
         List<PaymentKey> keys = undecided.stream()
                 .map(position -> log.names().item(open.key(), position))
                 .toList();
@@ -200,6 +161,7 @@ public record FilePayer(
                 own.filter(_ -> !use.note()).ifPresent(sent -> mandate.answered(sent.answer()));
             }
         }
+        return report(file, uses, Collections.nCopies(uses.size(), new PaymentStatus.Pending()), 0);
     }
 
     /** What an old journal has as unpaid, another copy of it may have paid. */
@@ -259,8 +221,8 @@ public record FilePayer(
         return Optional.empty();
     }
 
-    List<Long> debtorsOf(List<CreditTransfer> payments) {
-        return payments.stream()
+    private List<Long> debtorsOf(PaymentInitiation file) {
+        return file.transfers().stream()
                 .map(CreditTransfer::debtor)
                 .distinct()
                 .flatMap(debtor -> ibans.numberOf(debtor).stream())

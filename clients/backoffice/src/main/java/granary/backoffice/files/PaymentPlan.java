@@ -63,11 +63,7 @@ final class PaymentPlan {
         this.view = view;
         names = payer.log().names();
         ProofBundle proofs = ProofBundle.from(genesis(), payer.client(), payer.timeLeft());
-        List<Long> numbers = payer.debtorsOf(payments);
-        Map<Long, Account> found = accounts(numbers, "debtors");
-        var debtors = new HashMap<Long, Optional<Account>>();
-        numbers.forEach(number -> debtors.put(number, Optional.ofNullable(found.get(number))));
-        check = new TransferCheck(proofs, debtors, payer.wallet(), payer.ibans(), LocalDateTime.now(payer.clock()));
+        check = new TransferCheck(proofs, payer.wallet(), payer.ibans(), LocalDateTime.now(payer.clock()));
         router = new PaymentRouter(payer.routes(), proofs, payer.wallet());
         steps = routed(payments.stream()
                 .map(asked -> {
@@ -129,8 +125,7 @@ final class PaymentPlan {
         return pay.route
                 .map(route -> router.through(route, direct))
                 .orElse(direct)
-                .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY)
-                        .withCharges(payer.mandate().chargesFor(payable.asset(), payable.amount())));
+                .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY));
     }
 
     /**
@@ -178,7 +173,13 @@ final class PaymentPlan {
                 creditors.add(pay.payable.transfer().to());
             }
         }
-        Map<Long, Account> accounts = accounts(creditors, "creditors");
+        Map<Long, Account> accounts;
+        try {
+            accounts = new AccountFinder(payer.client()).find(creditors, payer.timeLeft());
+        } catch (CompletionException _) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED, "no executor proved the creditors' accounts in time");
+        }
         return direct.stream()
                 .map(step -> step instanceof Pay pay ? routed(pay, accounts) : step)
                 .toList();
@@ -201,15 +202,6 @@ final class PaymentPlan {
                     .replaceFirst("^the route from \\S+ to \\S+", "it")
                     .replaceFirst("\\. .*", "");
             return new Write(new Declined(Reason.SETTLEMENT_FAILED, why));
-        }
-    }
-
-    private Map<Long, Account> accounts(List<Long> numbers, String whose) {
-        try {
-            return new AccountFinder(payer.client()).find(numbers, payer.timeLeft());
-        } catch (CompletionException _) {
-            throw new TradeException(
-                    TradeException.Reason.UNANSWERED, "no executor proved the " + whose + "' accounts in time");
         }
     }
 

@@ -13,7 +13,6 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation.Transfer;
-import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
@@ -30,11 +29,7 @@ final class TransferCheck {
         Optional<Transfer> meant();
     }
 
-    record Payable(Transfer transfer, AssetId asset, int scale, List<Signer> signers) implements Result {
-        BigDecimal amount() {
-            return BigDecimal.valueOf(transfer.amount(), scale);
-        }
-
+    record Payable(Transfer transfer, AssetId asset, List<Signer> signers) implements Result {
         @Override
         public Optional<Transfer> meant() {
             return Optional.of(transfer);
@@ -44,21 +39,13 @@ final class TransferCheck {
     record Unpayable(Declined declined, Optional<Transfer> meant) implements Result {}
 
     private final ProofBundle proofBundle;
-    private final Map<Long, Optional<Account>> debtors;
     private final Wallet wallet;
     private final IbanTable ibans;
     private final LocalDateTime now;
     private final Map<Long, List<Signer>> signers = new HashMap<>();
 
-    /** @param debtors those that have been read together, which is much quicker than one by one */
-    TransferCheck(
-            ProofBundle proofBundle,
-            Map<Long, Optional<Account>> debtors,
-            Wallet wallet,
-            IbanTable ibans,
-            LocalDateTime now) {
+    TransferCheck(ProofBundle proofBundle, Wallet wallet, IbanTable ibans, LocalDateTime now) {
         this.proofBundle = proofBundle;
-        this.debtors = debtors;
         this.wallet = wallet;
         this.ibans = ibans;
         this.now = now;
@@ -83,8 +70,7 @@ final class TransferCheck {
 
     private Result checkTransfer(CreditTransfer asked) {
         Optional<Account> debtor = ibans.numberOf(asked.debtor())
-                .flatMap(number -> debtors.computeIfAbsent(
-                        number, _ -> proofBundle.proofOf(number).account()));
+                .flatMap(number -> proofBundle.proofOf(number).account());
         if (debtor.isEmpty()) {
             return unpayable(Reason.INVALID_DEBTOR_ACCOUNT_NUMBER, "");
         }
@@ -107,7 +93,7 @@ final class TransferCheck {
             var transfer = new Transfer(debtor.number(), creditor, minorUnits);
             return keys.size() < debtor.keys().threshold()
                     ? new Unpayable(new Declined(Reason.TRANSACTION_FORBIDDEN), Optional.of(transfer))
-                    : new Payable(transfer, debtor.asset(), scale, keys);
+                    : new Payable(transfer, debtor.asset(), keys);
         } catch (TradeException _) {
             return unpayable(Reason.INVALID_AMOUNT, "%s has %d decimal places".formatted(debtor.asset(), scale));
         }

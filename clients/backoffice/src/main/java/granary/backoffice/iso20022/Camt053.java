@@ -145,20 +145,13 @@ public final class Camt053 implements XmlDocument {
                 + "<NtryDtls><TxDtls><Refs>"
                 + element("AcctSvcrRef", MessageWriter.servicerReference(entry.transaction()))
                 + element("EndToEndId", MessageWriter.escaped(reference.endToEndId()))
-                + entry.returned()
-                        .map(payment -> element("TxId", payment.id().toString().replace("-", "")))
-                        .orElse("") + "</Refs>" + amount
+                + "</Refs>" + amount
                 + element(
                         "RltdPties",
                         element(isCredit(entry) ? "DbtrAcct" : "CdtrAcct", accountId(entry.counterparty())))
                 + (remittance.isEmpty() ? "" : element("RmtInf", element("Ustrd", remittance)))
                 + "<RltdDts><AccptncDtTm>" + moment.time + "</AccptncDtTm></RltdDts>"
-                + entry.returned()
-                        .map(payment -> element("RtrInf", element("AddtlInf", payment.toString())))
-                        .orElse("") + "</TxDtls></NtryDtls>"
-                // AqBanking, which GnuCash imports with, takes an entry's text only from here.
-                + (remittance.isEmpty() ? "" : element("AddtlNtryInf", remittance))
-                + "</Ntry>\n";
+                + "</TxDtls></NtryDtls></Ntry>\n";
     }
 
     /**
@@ -167,12 +160,10 @@ public final class Camt053 implements XmlDocument {
      */
     private static String transactionCode(Entry entry) {
         boolean other = entry.kind() == Entry.Kind.ISSUE || entry.kind() == Entry.Kind.REDEEM;
-        // A return keeps the family of its payment, which went the other way.
-        boolean isReturn = entry.kind() == Entry.Kind.RETURN;
         String ofCredit = other ? "MCOP" : "RCDT";
         String ofDebit = other ? "MDOP" : "ICDT";
-        return "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>" + (isCredit(entry) != isReturn ? ofCredit : ofDebit) + "</Cd>"
-                + "<SubFmlyCd>" + (other ? "OTHR" : isReturn ? "RRTN" : "BOOK") + "</SubFmlyCd></Fmly></Domn>"
+        return "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>" + (isCredit(entry) ? ofCredit : ofDebit) + "</Cd>"
+                + "<SubFmlyCd>" + (other ? "OTHR" : "BOOK") + "</SubFmlyCd></Fmly></Domn>"
                 + "<Prtry><Cd>" + entry.kind() + "</Cd><Issr>" + Pain001.LEDGER_SCHEME + "</Issr></Prtry></BkTxCd>";
     }
 

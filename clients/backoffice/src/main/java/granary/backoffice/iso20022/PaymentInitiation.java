@@ -1,8 +1,8 @@
 package granary.backoffice.iso20022;
 
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,15 +18,12 @@ public record PaymentInitiation(
         String messageId,
         List<CreditTransfer> transfers,
         Optional<Rejection> miscount,
-        Hash digest,
         Hash oldDigest) {
     /**
      * Hashes the payments alone, so a file with other spacing, another creation time or other addresses has the same
      * digest.
      */
-    static Hash digestOf(List<CreditTransfer> transfers) {
-        MessageDigest digest = HashDomain.LEAF.begin();
-        transfers.forEach(transfer -> digest.update(transfer.encode()));
-        return Hash.at(digest.digest(), 0);
+    public Hash digest() {
+        return HashDomain.LEAF.hash(new LayoutWriter().each(transfers).toArray());
     }
 }

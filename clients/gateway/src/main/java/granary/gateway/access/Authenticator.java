@@ -47,7 +47,7 @@ public final class Authenticator {
         }
         return recordOf(token)
                 .map(found -> identity(
-                        new ApiCaller(found.name(), found.grant(), sha256),
+                        new ApiCaller(found.name(), found.grant()),
                         found.isValidAt(Instant.now()) && !revocations.isKnownRevoked(sha256)))
                 .orElseGet(() -> new Identity(anonymous, Optional.of("?")));
     }
@@ -58,7 +58,7 @@ public final class Authenticator {
     }
 
     public boolean isOpenToAll(Permission needed) {
-        return anonymous.grant().may(needed);
+        return anonymous.grant().right().includes(needed);
     }
 
     private Identity identity(ApiCaller holder, boolean valid) {

@@ -29,11 +29,8 @@ import tools.jackson.databind.json.JsonMapper;
  * Stores the API tokens that an operator has made, one file for each. A token contains its own name, and its file is
  * read for every request. So a token that another process creates or revokes takes effect at once. The folder can be
  * copied to the member's other gateways, and {@link Revocations} keeps any copy from reviving a token.
- *
- * @param shared a read-only folder of further tokens. A file in {@code folder} outranks one there, which is how one of
- *     those is marked as revoked
  */
-public record TokenStore(Path folder, Optional<Path> shared) {
+public record TokenStore(Path folder) {
     static final String SHA256 = "[0-9a-f]{64}";
 
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
@@ -43,20 +40,11 @@ public record TokenStore(Path folder, Optional<Path> shared) {
     /** An empty file, named by a hash, stands for a revoked token that has no file, until the ledger has its note. */
     private static final String RETIRED = ".retired";
 
-    public TokenStore(Path folder) {
-        this(folder, Optional.empty());
-    }
-
     /**
      * Returns the new token, which cannot be shown again. A name is never reused, so that the access log is
      * unambiguous.
      */
     public String create(String name, TokenGrant grant, Optional<Instant> expires) {
-        if (shared.isPresent()) {
-            throw new SetupException(
-                    "no other replica would know a token that is made here. Make it in the member's own folder, and add its file to "
-                            + shared.get());
-        }
         if (List.of(ApiCaller.ANONYMOUS, ApiCaller.OPERATOR.name()).contains(name)) {
             throw new SetupException("the gateway itself uses the name '" + name + "'. Choose another");
         }
@@ -67,13 +55,11 @@ public record TokenStore(Path folder, Optional<Path> shared) {
 
     /** Revokes the token in this folder, durably. Other gateways learn of that only from {@link Revocations}. */
     public IssuedToken revoke(String name) {
-        IssuedToken revoked = named(name).revokedAt(now());
+        IssuedToken revoked = find(name)
+                .orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder))
+                .revokedAt(now());
         write(revoked, true);
         return revoked;
-    }
-
-    public IssuedToken named(String name) {
-        return find(name).orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder));
     }
 
     public List<IssuedToken> all() {
@@ -104,7 +90,7 @@ public record TokenStore(Path folder, Optional<Path> shared) {
     }
 
     List<String> retired() {
-        return namesIn(folder, RETIRED);
+        return namesEndingIn(RETIRED);
     }
 
     void forgetRetired(String sha256) {
@@ -116,13 +102,10 @@ public record TokenStore(Path folder, Optional<Path> shared) {
     }
 
     List<String> names() {
-        return Stream.concat(Stream.of(folder), shared.stream())
-                .flatMap(place -> namesIn(place, SUFFIX).stream())
-                .distinct()
-                .toList();
+        return namesEndingIn(SUFFIX);
     }
 
-    private static List<String> namesIn(Path folder, String suffix) {
+    private List<String> namesEndingIn(String suffix) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(file -> file.endsWith(suffix))
@@ -155,11 +138,7 @@ public record TokenStore(Path folder, Optional<Path> shared) {
     }
 
     Optional<IssuedToken> find(String name) {
-        Path own = fileOf(name);
-        return read(name, own).or(() -> shared.flatMap(place -> read(name, place.resolve(own.getFileName()))));
-    }
-
-    private static Optional<IssuedToken> read(String name, Path file) {
+        Path file = fileOf(name);
         try {
             return Optional.of(IssuedToken.read(name, JsonMapper.shared().readTree(Files.readAllBytes(file))));
         } catch (NoSuchFileException _) {

@@ -18,19 +18,15 @@ import granary.gateway.http.RouteGroup;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
-import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 
@@ -57,17 +53,18 @@ public record CorrespondentRoutes(
         var signer = new RouteSigner(
                 routeFile.read(), proofBundle, wallet, PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
         var spending = new SpendingTotal(call.grant());
-        var keys = new ArrayList<TransactionKey>();
-        var moved = new HashMap<TransactionKey, Map<AssetId, BigDecimal>>();
         for (TransactionBody body : bodies) {
             Route route = signer.routeOf(body);
             call.grant().requireAccount(route.out());
             signer.admit(body, System.currentTimeMillis());
-            BigDecimal amount = BigDecimal.valueOf(Route.paymentIn(body).amount(), proofBundle.scale(route.to()));
-            spending.add(route.out(), route.to(), amount);
-            keys.add(new TransactionKey(body.origin(), body.id(), body.hash()));
-            moved.put(keys.getLast(), Map.of(route.to(), amount));
+            spending.add(
+                    route.out(),
+                    route.to(),
+                    BigDecimal.valueOf(Route.paymentIn(body).amount(), proofBundle.scale(route.to())));
         }
+        List<TransactionKey> keys = bodies.stream()
+                .map(body -> new TransactionKey(body.origin(), body.id(), body.hash()))
+                .toList();
         String caller = call.callerName();
         call.logRouteSignature(keys, lineBytes -> {
             if (!allowances.tryCharge(caller, keys, lineBytes, key -> runs(caller, key))) {
@@ -75,10 +72,8 @@ public record CorrespondentRoutes(
                         + " It gets more as they do, and within five minutes");
             }
         });
-        String signature = HexFormat.of().formatHex(signer.sign().encode());
-        var charges = new SignatureCharges(services, call.dailyLimits(), moved);
-        charges.charge(call).ifPresent(use -> charges.giveBackUnpaid(caller, use));
-        call.answer(Json.object().put("signature", signature));
+        call.answer(Json.object()
+                .put("signature", HexFormat.of().formatHex(signer.sign().encode())));
     }
 
     /** A transaction that had run before it was shown here does not count. */

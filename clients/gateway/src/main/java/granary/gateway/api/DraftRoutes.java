@@ -5,7 +5,6 @@ import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
-import granary.gateway.access.ConsentRight;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.ApiCall;
@@ -23,8 +22,6 @@ import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
@@ -41,15 +38,13 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.post("/v1/drafts", admission.admit(RequestClass.DRAFTING, this::draft, "wait"));
         routes.post("/v1/drafts/explain", admission.admit(RequestClass.DRAFTING, call -> explain(call, draftIn(call))));
-        routes.post("/v1/drafts/sign", admission.admitAnySigner(RequestClass.SIGNING_DRAFTS, this::sign));
+        routes.post("/v1/drafts/sign", admission.admit(RequestClass.SIGNING_DRAFTS, this::sign));
     }
 
     private void draft(ApiCall call) throws InterruptedException {
-        RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "deadline", "signers"));
-        Optional<Long> deadline = fields.optionalText("deadline").map(time -> ApiCall.millis("deadline", time));
+        RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "signers"));
         TransactionId id = fields.optionalText("opens")
                 .map(time -> Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time)))
-                .or(() -> deadline.map(millis -> Draft.idClosingBy(services.genesis(), millis)))
                 .orElseGet(() -> TransactionId.at(System.currentTimeMillis(), new SecureRandom()));
         if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
@@ -66,37 +61,30 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
                 wallet,
                 signersIn(fields));
         services.reads().shown(services.client().floor());
-        explain(call, deadline.map(draft::until).orElse(draft));
+        explain(call, draft);
     }
 
     private void sign(ApiCall call) {
         Draft draft = draftIn(call);
-        var spending = new SpendingTotal(call.grant());
-        spending.add(draft.body(), draft.proofBundle());
+        new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
         List<Signer> signers = draft.signersIn(wallet);
         if (signers.isEmpty()) {
             throw Problem.NOT_A_SIGNER.because("the gateway holds none of the keys that this draft names");
         }
-        ConsentRight.require(call.grant(), draft.body(), signers, services.proofBundle(call));
-        call.logSignatures(draft.keys());
-        Draft signed = draft.signedBy(signers);
-        var _ = new SignatureCharges(services, call.dailyLimits(), Map.of(draft.key(), spending.totals())).charge(call);
-        explain(call, signed);
+        call.logSignatures(List.of(draft.key()));
+        explain(call, draft.signedBy(signers));
     }
 
     /**
      * Restricts the proofs to the token's accounts, because a draft shows the balance of every account that it names.
      */
     private static ProofBundle visibleTo(TokenGrant grant, ProofBundle whole) {
-        return new ProofBundle(
-                whole::epoch,
-                key -> {
-                    if (key instanceof RecordKey.OfAccount(long number)) {
-                        grant.requireAccount(number);
-                    }
-                    return whole.proofOf(key);
-                },
-                whole::entry);
+        return new ProofBundle(whole::epoch, key -> {
+            if (key instanceof RecordKey.OfAccount(long number)) {
+                grant.requireAccount(number);
+            }
+            return whole.proofOf(key);
+        });
     }
 
     private Draft draftIn(ApiCall call) {
@@ -114,14 +102,18 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         json.set("words", words.toJson());
         ArrayNode missing = json.putArray("missing");
         draft.missing().forEach(key -> missing.add(key.toString()));
-        if (missing.isEmpty() && !draft.hasDeadline()) {
+        if (missing.isEmpty()) {
             json.put("transaction", Json.base64(draft.transaction().bytes().array()));
         }
         call.answer(json.set("draft", draft.toJson()));
     }
 
     private static List<PublicKey> signersIn(RequestFields fields) {
-        return fields.optionalList("signers").stream()
+        if (!fields.has("signers")) {
+            return List.of();
+        }
+        return fields.list("signers")
+                .valueStream()
                 .map(key -> PublicKey.of(ApiCall.hex32("signers", key.isString() ? key.stringValue() : "")))
                 .toList();
     }

@@ -41,12 +41,7 @@ public record GatewayServices(
     }
 
     ProofBundle proofBundle(ApiCall call) {
-        ProofBundle whole = ProofBundle.from(genesis(), client, call::timeLeft);
-        // An error about a return tells of the entry, so the token must be one that may read it.
-        return new ProofBundle(whole::epoch, whole::proofOf, (account, sequence) -> {
-            call.grant().requireAccount(account.number());
-            return whole.entry(account, sequence);
-        });
+        return ProofBundle.from(genesis(), client, call::timeLeft);
     }
 
     int memberNumbered(long number) {

@@ -1,6 +1,5 @@
 package granary.gateway.api;
 
-import granary.gateway.access.Permission;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.MemoryCosts;
@@ -22,7 +21,6 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
     private record TokenCanceller(ApiCall call) implements RequestKeys.Canceller {
         @Override
         public void requireMayCancel(BulkOpening bulk) {
-            call.grant().require(Permission.PAY);
             if (bulk.payers().isEmpty()) {
                 call.grant().requireEveryAccount();
             }
@@ -40,9 +38,7 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.get("/v1/keys/<key>", admission.admit(RequestClass.READING, this::status, "wait", ApiCall.HANDOVERS));
-        routes.delete(
-                "/v1/keys/<key>",
-                admission.admitAnySigner(RequestClass.SIGNING, this::cancel, "wait", ApiCall.HANDOVERS));
+        routes.delete("/v1/keys/<key>", admission.admit(RequestClass.SIGNING, this::cancel, "wait", ApiCall.HANDOVERS));
     }
 
     private void status(ApiCall call) throws InterruptedException, TimeoutException {

@@ -3,7 +3,6 @@ package granary.gateway.api;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
-import granary.gateway.access.ConsentRight;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.RequestFields;
@@ -30,9 +29,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Operations that run together or not at all, as one transaction. */
 final class OperationsRequest implements PaymentRequest {
-    private static final Set<String> SIGNED_BY_ISSUER = Set.of(
-            "issue", "redeem", "set-restricted", "set-member-consent", "set-account-consent", "set-issuer-freeze");
-
     private final SigningMeans means;
     private final ApiCall call;
     private final JsonNode json;
@@ -76,17 +72,15 @@ final class OperationsRequest implements PaymentRequest {
                 proofBundle,
                 means.wallet(),
                 List.of());
-        var spending = new SpendingTotal(call.grant());
-        spending.add(draft.body(), draft.proofBundle());
+        new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
         List<Signer> signers = draft.signersIn(means.wallet());
-        ConsentRight.require(call.grant(), draft.body(), signers, proofBundle);
         if (signers.size() < draft.body().signers().size()) {
             // This throws, and names those who have not signed.
             var _ = draft.signedBy(signers).transaction();
         }
-        Claim charging = stamp.claim().withCharges(call.dailyLimits().chargesFor(spending.totals()));
-        Claim claim =
-                mayTakeOtherNumbers(operations, proofBundle) ? KeyChain.passingOnIfNumberIsTaken(charging) : charging;
+        Claim claim = mayTakeOtherNumbers(operations, proofBundle)
+                ? KeyChain.passingOnIfNumberIsTaken(stamp.claim())
+                : stamp.claim();
         return new TreeMap<>(Map.of(
                 0,
                 Transaction.signTogether(means.genesis(), List.of(draft.body().withClaim(claim)), signers)
@@ -98,7 +92,8 @@ final class OperationsRequest implements PaymentRequest {
     public boolean mayHaveOrigin(long origin) {
         return Origins.member(origin, means.services().epoch()).isPresent()
                 || json.findValue("hold") != null
-                || json.findValuesAsString("type").stream().anyMatch(SIGNED_BY_ISSUER::contains)
+                || json.findValuesAsString("type").contains("issue")
+                || json.findValuesAsString("type").contains("redeem")
                 || numbersNamed().anyMatch(number -> number == origin);
     }
 
@@ -116,13 +111,6 @@ final class OperationsRequest implements PaymentRequest {
                 ((ObjectNode) filled.get(step))
                         .put("account", opening.account())
                         .remove("member");
-            }
-            // Release 0.2 signed this request, and knew only open assets.
-            if (body.operations().get(step) instanceof Operation.DefineAsset
-                    && body.isOfRelease02()
-                    && filled.get(step) instanceof ObjectNode definition
-                    && !definition.has("restricted")) {
-                definition.put("restricted", false);
             }
         }
         return OperationJson.read(filled, means.services().proofBundle(call)).equals(body.operations());

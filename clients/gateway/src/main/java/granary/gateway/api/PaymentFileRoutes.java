@@ -7,6 +7,7 @@ import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.KeyState;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.files.MessageState;
+import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.Pain001;
 import granary.backoffice.iso20022.Pain002;
@@ -17,13 +18,11 @@ import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
-import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
-import granary.protocol.keys.Charge;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
@@ -33,11 +32,9 @@ import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The HTTP routes that pay an ISO 20022 {@code pain.001} file and answer with a {@code pain.002}, and that look up or
@@ -70,13 +67,8 @@ public record PaymentFileRoutes(
         }
 
         @Override
-        public List<Charge> chargesFor(AssetId asset, BigDecimal amount) {
-            return call.dailyLimits().chargesFor(Map.of(asset, amount));
-        }
-
-        @Override
         public void makeRoomFor(int payments) {
-            call.share().hold(MemoryCosts.ofDeciding(payments));
+            call.share().hold(MemoryCosts.ofPayments(payments, 0));
         }
 
         @Override
@@ -113,7 +105,10 @@ public record PaymentFileRoutes(
     }
 
     private void pay(ApiCall call) {
-        PaymentInitiation file = read(call);
+        PaymentInitiation file = Pain001.read(call.xmlBody());
+        long debtors =
+                file.transfers().stream().map(CreditTransfer::debtor).distinct().count();
+        call.share().hold(MemoryCosts.ofPayments(file.transfers().size(), debtors));
         StatusReport report = new FilePayer(
                         log,
                         services.client(),
@@ -129,16 +124,6 @@ public record PaymentFileRoutes(
             call.markUnknown();
         }
         call.streamXml(Pain002.of(report, System.currentTimeMillis()));
-    }
-
-    private static PaymentInitiation read(ApiCall call) {
-        var kept = new AtomicReference<>(new Pain001.Size(0, 0, 0, 0));
-        PaymentInitiation file = call.streamedBody(xml -> Pain001.read(xml, size -> {
-            kept.set(size);
-            call.share().hold(MemoryCosts.ofReadingFile(size));
-        }));
-        call.share().hold(MemoryCosts.ofPayingFile(Objects.requireNonNull(kept.get())));
-        return file;
     }
 
     private void message(ApiCall call) {
@@ -168,9 +153,7 @@ public record PaymentFileRoutes(
 
     private JsonNode shown(Map<String, Object> found, long height) {
         services.reads().shown(height);
-        ObjectNode json = Json.object();
-        found.forEach(json::putPOJO);
-        return json;
+        return JsonMapper.shared().valueToTree(found);
     }
 
     private static void answerIfUsed(ApiCall call, KeyState state, JsonNode found, String otherwise) {

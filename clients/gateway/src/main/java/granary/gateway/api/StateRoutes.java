@@ -2,9 +2,7 @@ package granary.gateway.api;
 
 import granary.client.answer.AccountReading;
 import granary.client.answer.RecordReading;
-import granary.client.file.ConsentFields;
 import granary.client.file.OperationFields;
-import granary.client.file.RecordJson;
 import granary.client.trade.Amounts;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
@@ -62,7 +60,16 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
                         .because("there is no account " + number)
                         .withProof(reading.proof()));
         int scale = scales.scaleOf(account.asset(), call.timeLeft());
-        ObjectNode json = RecordJson.putInto(Json.object().put("number", number), account, scale);
+        ObjectNode json = Json.object()
+                .put("number", number)
+                .put("member", account.member())
+                .put("asset", account.asset().toString())
+                .put("scale", scale)
+                .put("balance", Amounts.format(account.balance(), scale))
+                .put("held", Amounts.format(account.held(), scale))
+                .put("status", account.status().toString())
+                .put("issuer", account.issuer())
+                .setAll(OperationFields.of(account.keys()));
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
@@ -111,8 +118,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         Asset asset = found(reading, "asset " + id);
         ObjectNode json = Json.object().put("id", id.toString()).setAll(OperationFields.of(asset.goods()));
         json.put("issuer", asset.issuer())
-                .put("issued", Amounts.format(asset.issued(), asset.goods().scale()))
-                .setAll(ConsentFields.of(asset));
+                .put("issued", Amounts.format(asset.issued(), asset.goods().scale()));
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
@@ -128,7 +134,22 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         }
         AssetId asset = scales.assetOf(terms.from(), call.timeLeft());
         int scale = scales.scaleOf(asset, call.timeLeft());
-        ObjectNode json = RecordJson.putInto(Json.object().put("id", id.toString()), hold, asset, scale);
+        ObjectNode json = Json.object()
+                .put("id", id.toString())
+                .put("state", hold.state().toString())
+                .put("from", terms.from())
+                .put("to", terms.to())
+                .put("asset", asset.toString())
+                .put("amount", Amounts.format(terms.amount(), scale))
+                .put("remaining", Amounts.format(hold.remaining(), scale))
+                .put("poster", terms.poster())
+                .put("releaser", terms.releaser());
+        if (terms.expiresMillis() != Operation.PlaceHold.NEVER) {
+            json.put("expires", Json.time(terms.expiresMillis()));
+        }
+        if (hold.endedMillis() != 0) {
+            json.put("ended", Json.time(hold.endedMillis()));
+        }
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
@@ -152,7 +173,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
-    static <T extends RegisterRecord> T found(RecordReading<T> reading, String name) {
+    private static <T extends RegisterRecord> T found(RecordReading<T> reading, String name) {
         return reading.value()
                 .orElseThrow(() ->
                         Problem.NOT_FOUND.because("the register has no " + name).withProof(reading.proof()));

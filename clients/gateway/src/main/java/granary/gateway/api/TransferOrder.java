@@ -1,7 +1,6 @@
 package granary.gateway.api;
 
 import granary.client.trade.Amounts;
-import granary.gateway.access.DailyLimits;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.Problem;
@@ -12,9 +11,9 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** A transfer as a caller requested it. The amount is still text, because its scale depends on the payer's asset. */
@@ -33,12 +32,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
     }
 
     /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
-    TransactionBody body(
-            PayerReader.Payer payer,
-            Genesis genesis,
-            SpendingTotal spending,
-            DailyLimits daily,
-            PaymentRequest.Stamp stamp) {
+    TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending, TransactionId otherwise) {
         if (payer.signers().size() < payer.threshold()) {
             throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
                     .formatted(from, payer.threshold(), payer.signers().size()));
@@ -48,16 +42,14 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
         }
         long minorUnits = Amounts.parse(amount, payer.scale());
-        BigDecimal moved = BigDecimal.valueOf(minorUnits, payer.scale());
-        spending.add(from, payer.asset(), moved);
+        spending.add(from, payer.asset(), BigDecimal.valueOf(minorUnits, payer.scale()));
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                labels.id().orElse(stamp.id()),
+                labels.id().orElse(otherwise),
                 from,
                 payer.signers().stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(from, to, minorUnits)),
                 labels.reference(),
-                labels.memo(),
-                stamp.claim().withCharges(daily.chargesFor(Map.of(payer.asset(), moved))));
+                labels.memo());
     }
 }

@@ -108,7 +108,8 @@ final class TransfersRequest implements PaymentRequest {
             TransferOrder order = orders.get(place);
             PayerReader.Payer payer = payer(known, order.from());
             try {
-                TransactionBody direct = order.body(payer, means.genesis(), spending, call.dailyLimits(), stamp);
+                TransactionBody direct =
+                        order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
                 bodies.put(
                         place,
                         Optional.ofNullable(payeeAssets.get(order.to()))

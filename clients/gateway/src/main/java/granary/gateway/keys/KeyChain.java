@@ -28,8 +28,7 @@ public record KeyChain(RequestNames names, String name) {
                 claim.sinceMillis(),
                 claim.keys(),
                 claim.fingerprint(),
-                NUMBER_WAS_CHOSEN,
-                claim.charges());
+                NUMBER_WAS_CHOSEN);
     }
 
     public static boolean passesOn(KeyUse use) {

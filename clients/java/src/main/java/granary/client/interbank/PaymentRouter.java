@@ -33,9 +33,6 @@ public final class PaymentRouter {
      */
     private static final int MAX_WITHOUT_TURN = 1024;
 
-    /** An owner takes a block for each signature that it counts against a daily limit, so it is asked for several at once. */
-    private static final int SIGNATURES_AT_ONCE = 8;
-
     private final RouteTable routes;
     private final ProofBundle proofBundle;
     private final Wallet wallet;
@@ -121,7 +118,8 @@ public final class PaymentRouter {
             List<TransactionBody> bodies,
             Function<TransactionBody, List<Signer>> payersOf,
             Supplier<Duration> timeLeft) {
-        Function<List<TransactionBody>, List<Signer>> signersOf = group -> {
+        // Two routes may have the same keys, but each has a gateway and a token of its own.
+        return SharedSigning.signGroups(proofBundle.genesis(), bodies, routes::carrying, group -> {
             TransactionBody first = group.getFirst();
             var signers = new ArrayList<>(payersOf.apply(first));
             for (PublicKey key :
@@ -129,10 +127,7 @@ public final class PaymentRouter {
                 signers.add(ownersSigner(routes.carrying(first).orElseThrow(), key, group, timeLeft));
             }
             return signers;
-        };
-        int atOnce = bodies.size() == 1 || ownersOf(bodies).isEmpty() ? 1 : SIGNATURES_AT_ONCE;
-        // Two routes may have the same keys, but each has a gateway and a token of its own.
-        return SharedSigning.signGroups(proofBundle.genesis(), bodies, routes::carrying, signersOf, atOnce);
+        });
     }
 
     private void admit(Transfer payment, Route route) {

@@ -28,7 +28,6 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -138,7 +137,7 @@ public final class RouteGateway {
                 return answer;
             }
             String detail = SafeText.of(answer.path("detail").asString("it gave no reason"));
-            throw Set.of("corrected", "new-key").contains(answer.path("retry").asString(""))
+            throw answer.path("retry").asString("").equals("corrected")
                     ? new TradeException(Reason.NO_ROUTE, "the route's gateway at " + url + " declines: " + detail)
                     : unavailable(detail);
         } catch (JacksonException _) {

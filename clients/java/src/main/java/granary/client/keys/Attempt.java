@@ -101,8 +101,7 @@ public final class Attempt {
                 sinceMillis,
                 claim.keys(),
                 claim.fingerprint(),
-                claim.detail(),
-                claim.charges());
+                claim.detail());
     }
 
     /** Returns the body of a note, for {@link #signNotes}. A note always settles, so it uses its guards. */

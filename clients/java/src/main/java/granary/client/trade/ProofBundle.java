@@ -10,7 +10,6 @@ import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
-import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.time.Duration;
@@ -19,7 +18,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -35,14 +33,8 @@ public final class ProofBundle {
         RecordProof record(RecordKey key);
     }
 
-    /** A source of verified entries, by their account and their number in its member's feed. It may give another account's entry. */
-    public interface Entries {
-        Optional<EntryProof> entry(Account account, long sequence);
-    }
-
     private final Supplier<Epoch> known;
     private final Source source;
-    private final Entries entries;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
 
     public ProofBundle(Epoch known, Source source) {
@@ -51,12 +43,6 @@ public final class ProofBundle {
 
     /** @param known gives an epoch that is no older than any proof which the source has returned */
     public ProofBundle(Supplier<Epoch> known, Source source) {
-        this(known, source, (_, _) -> Optional.empty());
-    }
-
-    /** Only a bundle with a source of entries can make a return. */
-    public ProofBundle(Supplier<Epoch> known, Source source, Entries entries) {
-        this.entries = entries;
         this.known = known;
         this.source = source;
     }
@@ -72,10 +58,7 @@ public final class ProofBundle {
             throw new IllegalArgumentException("the client is of another network");
         }
         return new ProofBundle(
-                client::epoch,
-                key -> await(client.record(key, timeLeft.get())).proof(),
-                (account, sequence) -> await(client.feed(account.member(), sequence, Duration.ZERO, timeLeft.get()))
-                        .first());
+                client::epoch, key -> await(client.record(key, timeLeft.get())).proof());
     }
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
@@ -132,13 +115,6 @@ public final class ProofBundle {
                 .record(Hold.class)
                 .orElseThrow(() -> Reason.UNKNOWN_HOLD.because(
                         "there is no hold " + id + ": it was never placed, or ended long ago"));
-    }
-
-    /** Returns the entry with that number, if it is this account's. */
-    public Optional<EntryProof> entry(Account account, long sequence) {
-        return sequence < 0
-                ? Optional.empty()
-                : entries.entry(account, sequence).filter(proof -> proof.entry().account() == account.number());
     }
 
     /** Returns the lowest number that this member may open above all its accounts. */

@@ -4,7 +4,6 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.mark.StampRange;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
-import granary.protocol.salvage.SalvageRule;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -15,9 +14,9 @@ public enum LogTable {
     STAMPS(StampRange.TABLE),
     STATE(21),
     /** Final blocks, by height. */
-    BLOCKS(SalvageRule.LOG_BLOCKS_TABLE),
+    BLOCKS(22),
     /** The finalizations of those blocks that came with one of their own, by height. */
-    FINALIZATIONS(SalvageRule.LOG_FINALIZATIONS_TABLE),
+    FINALIZATIONS(23),
     /** What the node has promised in its last recovery. */
     PROMISE(24);
 

@@ -55,21 +55,6 @@ class ClientLimitsTest {
     }
 
     @Test
-    void aClientsFirstWatchGetsASealWithoutWaitingForABlock() {
-        layer.order(layer.transfer(1, 2, 500));
-        world.runFor(1000);
-        layer.setOrdering(false);
-        world.runFor(1000);
-
-        client.watch(executor, layer.transfer(1, 2, 5));
-        world.runFor(500);
-
-        assertThat(client.puppet.received(ClientMessage.Outcomes.class))
-                .map(outcomes -> outcomes.seal().height())
-                .containsExactly(layer.chain.tip().height());
-    }
-
-    @Test
     void readWaitsForItsFloor() {
         long floor = layer.chain.tip().height() + 5;
         long request = client.sendRead(executor, LeafRange.of(2), floor);

@@ -20,10 +20,8 @@ import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Verifier;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +110,6 @@ public final class Disperser {
     private final long periodMillis;
     private final int maxUnderWay;
     private final Owner owner;
-    private final Deque<Runnable> leaving = new ArrayDeque<>();
     private final TransactionIntake intake;
     private final List<NodeId> holders;
     private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
@@ -265,29 +262,21 @@ public final class Disperser {
             var counts = new LinkedHashMap<Submission, Integer>();
             batch.forEach(checked -> counts.merge(checked.submission(), 1, Integer::sum));
             cut.ifPresentOrElse(
-                    signed -> leaveAt(leavesMillis, () -> disperse(signed, counts)),
+                    signed -> runAt(leavesMillis, () -> disperse(signed, counts)),
                     () -> counts.keySet().stream().filter(Submission::isWanted).forEach(Submission::unsigned));
             cutIfDue();
             keepTicking();
         });
     }
 
-    /** No batch overtakes one whose timer is late, since holders take a batch that is not full for its lane's last in the tick. */
-    private void leaveAt(long steadyMillis, Runnable sending) {
-        leaving.add(sending);
+    private void runAt(long steadyMillis, Runnable step) {
         if (steadyMillis <= clock.steadyMillis()) {
-            sendThrough(sending);
+            step.run();
         } else {
             clock.after(steadyMillis - clock.steadyMillis(), () -> {
-                sendThrough(sending);
+                step.run();
                 keepTicking();
             });
-        }
-    }
-
-    private void sendThrough(Runnable last) {
-        while (leaving.contains(last)) {
-            leaving.remove().run();
         }
     }
 

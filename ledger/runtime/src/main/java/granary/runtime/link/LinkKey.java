@@ -53,18 +53,10 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
         return key;
     }
 
-    static KeyPair newPair() {
-        try {
-            var generator = KeyPairGenerator.getInstance("EC");
-            generator.initialize(new ECGenParameterSpec("secp256r1"));
-            return generator.generateKeyPair();
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("every JDK has this curve", e);
-        }
-    }
-
     private static LinkKey make(Signer signer, Hash network) throws GeneralSecurityException {
-        KeyPair pair = newPair();
+        var generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        KeyPair pair = generator.generateKeyPair();
         byte[] body = der(
                 SEQUENCE,
                 VERSION_3_SERIAL_1,

@@ -132,7 +132,7 @@ class HistoryFolderTest {
         byte[] bytes = publish(NAME, 100);
         Path left = Files.write(dir.resolve("data/files/.drafts/pack-9"), bytes);
 
-        folder.setAside();
+        var _ = folder.setAside();
         folder.open().close();
 
         assertThat(read(NAME, 0, 100)).isEqualTo(bytes);
@@ -140,8 +140,9 @@ class HistoryFolderTest {
     }
 
     @Test
-    void aSalvagedDatabaseIsKeptUntilItsRoomIsNeeded() throws IOException {
-        Path aside = Files.createDirectories(dir.resolve("data/damaged-first"));
+    void aDamagedDatabaseIsKeptUntilItsRoomIsNeeded() {
+        folder.open().close();
+        Path aside = folder.setAside();
 
         assertThat(files.hasRoomFor(1)).isTrue();
         assertThat(aside).exists();

@@ -51,7 +51,6 @@ import org.junit.jupiter.api.Test;
 /** What the thief of a whole retired committee's keys can make a node do. Times are only bounded from below. */
 class RetiredLinksTest extends LinksFixture {
     private static final int RETIRED = PeerQuota.MAX_CONNECTIONS + 1;
-    private static final Duration BRIEF_LINK = Duration.ofSeconds(30);
 
     private Verifier verifier;
     private Probe store;
@@ -98,32 +97,17 @@ class RetiredLinksTest extends LinksFixture {
 
     @Test
     void allRetiredKeysShareOneMembersConnectionsAndKeepNoMemberOut() throws Exception {
-        boolean isJudged = false;
-        while (!isJudged) {
-            isJudged = judgeOneLinkTooMany();
-        }
-    }
-
-    /** Returns false, whatever the node did, if opening the links took so long that it may have closed the first ones. */
-    private boolean judgeOneLinkTooMany() throws Exception {
         var links = new ArrayList<Socket>();
-        long beganNanos = System.nanoTime();
         try {
             for (int index = 0; index < RETIRED - 1; index++) {
                 links.add(bareLink(Loopback.key("retired" + index)));
                 assertThat(next(links.getLast())).isInstanceOf(Notice.class);
             }
             links.add(bareLink(Loopback.key("retired" + (RETIRED - 1))));
-            boolean isRefused = endsUnanswered(links.getLast());
-            if (System.nanoTime() - beganNanos >= BRIEF_LINK.toNanos()) {
-                links.forEach(RetiredLinksTest::awaitEnd);
-                return false;
-            }
 
-            assertThat(isRefused).isTrue();
+            assertThat(awaitEnd(links.getLast())).isEmpty();
             Probe member = net.client(DirectorySource.of(Directory.of(verifier)), Loopback.member(0), STORE);
             assertThat(member.nextConnected()).isEqualTo(STORE);
-            return true;
         } finally {
             for (Socket link : links) {
                 link.close();
@@ -160,15 +144,6 @@ class RetiredLinksTest extends LinksFixture {
     private static Message next(Socket link) throws IOException {
         var in = new DataInputStream(link.getInputStream());
         return Wire.decode(in.readNBytes(in.readInt()));
-    }
-
-    private static boolean endsUnanswered(Socket link) {
-        try {
-            next(link);
-            return false;
-        } catch (IOException e) {
-            return !(e instanceof SocketTimeoutException);
-        }
     }
 
     /** Returns what came before the node closed the link. */

@@ -6,7 +6,6 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.port.UnreadableDataException;
-import granary.protocol.salvage.SalvageRule;
 import java.util.Arrays;
 import java.util.function.Function;
 
@@ -17,7 +16,7 @@ import java.util.function.Function;
  */
 public enum StorageTable {
     /** {@link BatchKey} to {@link StoredPiece}. */
-    PIECES(SalvageRule.PIECES_TABLE),
+    PIECES(1),
     /** {@link BatchKey} to what the {@link PieceStore} knows of a batch that the chain has not yet passed. */
     CURRENT(2),
     /** A {@link RepairQueue} of pieces that this node signed for and lacks. */

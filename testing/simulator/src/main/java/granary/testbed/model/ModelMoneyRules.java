@@ -25,8 +25,6 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         ModelRefusal.unless(payer.asset().equals(payee.asset()), Outcome.WRONG_ASSET);
         ModelRefusal.unless(consent.ofAccount(from), Outcome.MISSING_SIGNER);
         ModelRefusal.unlessOpen(payer, payee);
-        ModelIssuerRules.checkThawed(payer, payee);
-        new ModelIssuerRules(attempt, consent).checkConsent(payee);
         ModelRefusal.unless(payer.balance() >= amount, Outcome.INSUFFICIENT_FUNDS);
         checkRoom(payee, amount);
     }
@@ -39,8 +37,6 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         Asset asset = governed(issue.asset(), issue.to(), issue.amount());
         Account holder = attempt.account(issue.to());
         ModelRefusal.unlessOpen(attempt.account(asset.issuer()), holder);
-        ModelIssuerRules.checkThawed(holder);
-        new ModelIssuerRules(attempt, consent).checkConsent(holder);
         checkRoom(holder, issue.amount());
         change(asset, holder, Entry.Kind.ISSUE, issue.amount());
     }
@@ -50,7 +46,6 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         Account holder = attempt.account(redeem.from());
         ModelRefusal.unless(consent.ofAccount(holder.number()), Outcome.MISSING_SIGNER);
         ModelRefusal.unlessOpen(attempt.account(asset.issuer()), holder);
-        ModelIssuerRules.checkThawed(holder);
         ModelRefusal.unless(holder.balance() >= redeem.amount(), Outcome.INSUFFICIENT_FUNDS);
         change(asset, holder, Entry.Kind.REDEEM, -redeem.amount());
     }
@@ -65,7 +60,8 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
     }
 
     private void change(Asset asset, Account holder, Entry.Kind kind, long amount) {
-        attempt.put(asset.withIssued(asset.issued().add(BigInteger.valueOf(amount))));
+        attempt.put(new Asset(
+                asset.id(), asset.goods(), asset.issuer(), asset.issued().add(BigInteger.valueOf(amount))));
         attempt.enter(holder, kind, asset.issuer(), amount, 0);
     }
 }

@@ -185,7 +185,7 @@ public final class SimAmendment {
         return this;
     }
 
-    /** Starts a client of the member that submits this to each node until it has answered with anything but {@code stale}. */
+    /** Starts a client of the member that submits this to each node until it has answered. */
     public void submit(int member, Amendment amendment) {
         answers.clear();
         var request = new MembershipMessage.Amend(1, amendment, addresses());
@@ -245,10 +245,6 @@ public final class SimAmendment {
         public void receive(Peer sender, Message message) {
             if (message instanceof MembershipMessage.AmendAnswer answer && silent.remove(sender)) {
                 answers.put(sender, Optional.ofNullable(answer.refusal()));
-                // The node may not have heard yet of the epoch that has just begun.
-                if (answer.refusal() != null && answer.refusal().reason() == AmendmentRefusal.Reason.STALE) {
-                    silent.add(sender);
-                }
             }
         }
 

@@ -161,15 +161,7 @@ public final class ClientSession implements AutoCloseable {
         return new ProofBundle(
                 this::epoch,
                 key -> proven(deadline, (client, left) -> client.record(key, left))
-                        .proof(),
-                (account, sequence) -> {
-                    // Only some executors keep the index, so all are dialled.
-                    var _ = client();
-                    return proven(
-                                    deadline,
-                                    (client, left) -> client.feed(account.member(), sequence, Duration.ZERO, left))
-                            .first();
-                });
+                        .proof());
     }
 
     /**

@@ -104,8 +104,7 @@ final class PaymentInitiationRun {
 
     private PaymentInitiation read() {
         try (var in = Files.newInputStream(options.file)) {
-            Pain001.requireLength(Files.size(options.file));
-            return Pain001.read(in, _ -> {});
+            return Pain001.read(in.readNBytes(Pain001.MAX_BYTES + 1));
         } catch (MalformedException e) {
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
@@ -118,7 +117,7 @@ final class PaymentInitiationRun {
         try {
             session.remember(report.height());
             if (options.reportFile != null) {
-                AtomicFile.write(options.reportFile, Pain002.of(report, System.currentTimeMillis())::writeTo);
+                AtomicFile.write(options.reportFile, Pain002.write(report, System.currentTimeMillis()));
             }
             return true;
         } catch (IOException | SetupException e) {

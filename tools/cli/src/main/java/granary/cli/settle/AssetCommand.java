@@ -9,7 +9,6 @@ import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
-import granary.client.file.ConsentFields;
 import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.client.trade.OperationDescriptions;
@@ -36,7 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code asset} commands define, issue, redeem, show and list currencies and grain. */
 @Command(
         name = "asset",
-        description = "Define, issue, redeem and show assets, and decide who holds them.",
+        description = "Define, issue, redeem and show currencies and grain.",
         synopsisSubcommandLabel = "COMMAND",
         footer = {
             "",
@@ -44,19 +43,14 @@ import tools.jackson.databind.node.ObjectNode;
             "  granary asset define USD@40 --currency 'US dollars' --scale 2 --issuer 40",
             "  granary asset define HRW2-27@0 --commodity wheat --grade 'HRW 2' \\",
             "      --crop-year 2027 --measure bushels --scale 3 --issuer 0",
-            "  granary asset issue USD@40 --to 10030 --amount 50000.00",
-            "  granary asset consent give USD@40 --member 'Bank 3'"
+            "  granary asset issue USD@40 --to 10030 --amount 50000.00"
         },
         subcommands = {
             AssetCommand.Define.class,
             AssetCommand.Issue.class,
             AssetCommand.Redeem.class,
-            AssetCommand.Restrict.class,
-            AssetCommand.Unrestrict.class,
-            ConsentCommand.class,
             AssetCommand.Show.class,
-            AssetCommand.ListAll.class,
-            ListCommands.Holders.class
+            AssetCommand.ListAll.class
         })
 public final class AssetCommand extends BaseCommand {
     private static final String ASSET = "The asset, written CODE@MEMBER.";
@@ -100,21 +94,12 @@ public final class AssetCommand extends BaseCommand {
         @Nullable
         String measure;
 
-        @Option(
-                names = "--restricted",
-                negatable = true,
-                description =
-                        "Whether other members need the issuer's consent to hold it. By default a currency does, and grain does not.")
-        @Nullable
-        Boolean restricted;
-
         @Mixin
         OperationSubmitter sending;
 
         @Override
         public Integer call() {
-            ObjectNode goods = OperationFields.of(goods())
-                    .put("restricted", restricted == null ? goods().isRestrictedByDefault() : restricted);
+            ObjectNode goods = OperationFields.of(goods());
             return sending.run(
                     common,
                     _ -> OperationSubmitter.operation("define-asset")
@@ -187,48 +172,6 @@ public final class AssetCommand extends BaseCommand {
         }
     }
 
-    abstract static class SetRestricted extends BaseCommand implements Callable<Integer> {
-        private final boolean restricted;
-
-        @Parameters(paramLabel = "ASSET", description = ASSET)
-        String asset;
-
-        @Mixin
-        OperationSubmitter sending;
-
-        SetRestricted(boolean restricted) {
-            this.restricted = restricted;
-        }
-
-        @Override
-        public Integer call() {
-            return sending.run(
-                    common,
-                    _ -> OperationSubmitter.operation("set-restricted")
-                            .put("asset", asset)
-                            .put("restricted", restricted));
-        }
-    }
-
-    @Command(
-            name = "restrict",
-            description =
-                    "Require the issuer's consent to other members' new accounts. Those that are open keep working. The issuer signs.")
-    static final class Restrict extends SetRestricted {
-        Restrict() {
-            super(true);
-        }
-    }
-
-    @Command(
-            name = "unrestrict",
-            description = "Let members open accounts without consent. What was withdrawn stays so. The issuer signs.")
-    static final class Unrestrict extends SetRestricted {
-        Unrestrict() {
-            super(false);
-        }
-    }
-
     @Command(name = "show", description = "Read an asset, and how much of it is issued, proven.")
     static final class Show extends BaseCommand implements Callable<Integer> {
 
@@ -256,23 +199,7 @@ public final class AssetCommand extends BaseCommand {
                     .row("Is", OperationDescriptions.of(asset.goods()))
                     .row("Issuer", "account %d at %s".formatted(asset.issuer(), member))
                     .row("Issued", Amounts.grouped(asset.issued(), asset.goods().scale()))
-                    .row(
-                            "Restricted",
-                            asset.consents().restricted() ? "yes: other members need the issuer's consent" : "no");
-            asset.consents()
-                    .members()
-                    .forEach((named, consent) -> table.row(
-                            "Consent",
-                            "%s: %s (%d)"
-                                    .formatted(
-                                            consent,
-                                            proofBundle
-                                                    .epoch()
-                                                    .members()
-                                                    .get(named)
-                                                    .name(),
-                                            named)));
-            table.row("Proven at", "height " + height);
+                    .row("Proven at", "height " + height);
             common.print(fields(asset).put("height", height), table.toString());
         }
     }
@@ -327,12 +254,11 @@ public final class AssetCommand extends BaseCommand {
     }
 
     private static ObjectNode fields(Asset asset) {
-        ObjectNode json = JsonNodeFactory.instance
+        return JsonNodeFactory.instance
                 .objectNode()
                 .put("asset", asset.id().toString())
                 .put("issuer", asset.issuer())
                 .put("issued", Amounts.format(asset.issued(), asset.goods().scale()))
                 .setAll(OperationFields.of(asset.goods()));
-        return json.setAll(ConsentFields.of(asset));
     }
 }

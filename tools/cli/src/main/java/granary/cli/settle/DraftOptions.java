@@ -1,6 +1,7 @@
 package granary.cli.settle;
 
 import granary.cli.folder.KeyNames;
+import granary.cli.terminal.TimeArgument;
 import granary.client.sign.Wallet;
 import granary.client.trade.Draft;
 import granary.client.trade.ProofBundle;
@@ -17,7 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that set a transaction's reference, memo, window and signers. */
@@ -36,8 +37,11 @@ final class DraftOptions {
                     "A note that is signed and stored with the transaction. No feed or statement shows it: for that, use --reference.")
     private String memo = "";
 
-    @Mixin
-    private DraftTimes times;
+    @Option(
+            names = "--at",
+            paramLabel = "TIME",
+            description = "When a draft's window opens (default: now), " + TimeArgument.FORMS + ".")
+    private @Nullable String opens;
 
     @Option(
             names = "--signer",
@@ -45,8 +49,8 @@ final class DraftOptions {
             description = "Where there is a choice of keys, one that is to sign: a name, or a public key. Repeatable.")
     private List<String> signers = new ArrayList<>();
 
-    boolean hasTimes() {
-        return times.areGiven();
+    boolean liesAhead() {
+        return opens != null;
     }
 
     String reference() {
@@ -67,7 +71,16 @@ final class DraftOptions {
     }
 
     TransactionId newId(Genesis genesis) {
-        return times.newId(genesis);
+        return newId(genesis, opens);
+    }
+
+    static TransactionId newId(Genesis genesis, @Nullable String opens) {
+        // By default the window opens a little before now, so that the transaction can run at once although ledger time
+        // lags.
+        long opensMillis = opens == null
+                ? System.currentTimeMillis() - genesis.timing().idSkewMillis()
+                : TimeArgument.ahead(opens).toEpochMilli();
+        return Draft.idOpeningAt(genesis, opensMillis);
     }
 
     Draft draft(
@@ -79,6 +92,6 @@ final class DraftOptions {
             List<PublicKey> atHand) {
         List<PublicKey> preferred = Stream.concat(atHand.stream(), names.publicKeys(signers).stream())
                 .toList();
-        return times.withDeadline(Draft.of(id, operations, reference(), memo(), proofBundle, wallet, preferred));
+        return Draft.of(id, operations, reference(), memo(), proofBundle, wallet, preferred);
     }
 }

@@ -41,8 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
             HoldCommand.Place.class,
             HoldCommand.Post.class,
             HoldCommand.Release.class,
-            HoldCommand.Show.class,
-            ListCommands.Holds.class
+            HoldCommand.Show.class
         })
 public final class HoldCommand extends BaseCommand {
     private static final String HOLD = "The hold, as 'hold place' printed it.";

@@ -182,8 +182,8 @@ final class OperationSubmitter implements Resumable {
     }
 
     private TransactionId id(LedgerAccess ledger) {
-        if (givenId != null && drafting.hasTimes()) {
-            throw new SetupException("an id holds its own time, so give either --id or --at and --until");
+        if (givenId != null && drafting.liesAhead()) {
+            throw new SetupException("an id holds its own time, so give either --id or --at");
         }
         String text = givenId;
         return text == null
@@ -192,9 +192,9 @@ final class OperationSubmitter implements Resumable {
     }
 
     private void requireSendable(CommonOptions common, TransactionId id, LedgerAccess ledger) {
-        if (drafting.hasTimes()) {
+        if (drafting.liesAhead()) {
             throw new SetupException(
-                    "--at is for drafts, and so is --until. Add --draft FILE, and later: granary trade submit FILE --wait");
+                    "--at is for drafts. Add --draft FILE, and later: granary trade submit FILE --wait");
         }
         if (id.opensMillis(ledger.genesis().timing())
                 > System.currentTimeMillis() + timeout.duration().toMillis()) {
@@ -223,9 +223,7 @@ final class OperationSubmitter implements Resumable {
         Draft signed = draft.signedBy(givenKeys(context.names()))
                 .signedBy(context.ledger().wallet());
         if (!signed.missing().isEmpty()) {
-            String keys = signed.missing().stream().map(signed::nameOf).collect(Collectors.joining(", or the "));
-            throw new TradeException(
-                    TradeException.Reason.MISSING_SIGNER, missing(keys).getMessage() + signed.consentAdvice());
+            throw missing(signed.missing().stream().map(signed::nameOf).collect(Collectors.joining(", or the ")));
         }
         return SignedOrder.of(signed);
     }

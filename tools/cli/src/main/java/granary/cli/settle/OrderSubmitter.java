@@ -37,10 +37,7 @@ record OrderSubmitter(
         // the outcome.
         common.progress(announcement(order.transaction().key().id()));
         common.sending().beginSending();
-        return report(order, session.submit(order.transaction(), deadline.remaining()), session);
-    }
-
-    int report(SignedOrder order, Answer answer, ClientSession session) {
+        Answer answer = session.submit(order.transaction(), deadline.remaining());
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
@@ -88,7 +85,7 @@ record OrderSubmitter(
     }
 
     /** The height and the position stay null unless the transaction has a place of its own. */
-    static ObjectNode fields(TransactionId id, String outcome) {
+    private static ObjectNode fields(TransactionId id, String outcome) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("id", id.toString())

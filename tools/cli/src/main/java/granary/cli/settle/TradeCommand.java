@@ -7,13 +7,12 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.Resumable;
+import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
 import granary.client.answer.Answer;
 import granary.client.interbank.Netting;
 import granary.client.trade.Draft;
-import granary.client.trade.DraftOutcome;
-import granary.client.trade.DraftSettler;
 import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
@@ -44,17 +43,15 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "One party drafts, each signs on its own machine and passes the file on, and any submits:",
-            "  granary trade draft terms.json --out trade.json --until +8h",
+            "  granary trade draft terms.json --out trade.json --at +2h",
             "  granary trade sign trade.json --genesis genesis.json --key farmer.key",
-            "  granary trade submit trade.json --receipt receipt.json"
+            "  granary trade submit trade.json --wait --receipt receipt.json"
         },
         subcommands = {
             TradeCommand.Write.class,
             TradeCommand.Show.class,
             TradeCommand.Sign.class,
             TradeCommand.Submit.class,
-            TradeOutcomeCommands.Status.class,
-            TradeOutcomeCommands.Cancel.class,
             TradeCommand.Renew.class
         })
 public final class TradeCommand extends BaseCommand {
@@ -216,19 +213,14 @@ public final class TradeCommand extends BaseCommand {
                 common.sending()
                         .earlierTryMayHaveSent(
                                 draft.missing().isEmpty() && draft.opensMillis() <= System.currentTimeMillis());
-                session.prepareToSend(draft.transaction(draft.key()));
+                SignedOrder order = SignedOrder.of(draft);
                 if (receiptFile != null) {
                     UserFiles.requireWritable(receiptFile);
                 }
                 awaitWindow(draft.opensMillis());
                 common.sending().earlierTryMayHaveSent(true);
-                var submitter = new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.");
-                if (!draft.hasDeadline()) {
-                    return submitter.send(SignedOrder.of(draft), session, timeout.deadline());
-                }
-                common.sending().beginSending();
-                return new DraftReport(submitter, session, draft)
-                        .print(new DraftSettler(session.client()).submit(draft, timeout.duration()));
+                return new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.")
+                        .send(order, session, timeout.deadline());
             }
         }
 
@@ -256,8 +248,12 @@ public final class TradeCommand extends BaseCommand {
         @Parameters(paramLabel = "FILE", description = "The draft, which is replaced.")
         Path file;
 
-        @Mixin
-        DraftTimes times;
+        @Option(
+                names = "--at",
+                paramLabel = "TIME",
+                description = "When the new window opens (default: now), " + TimeArgument.FORMS + ".")
+        @Nullable
+        String opens;
 
         @Mixin
         TimeoutOption timeout;
@@ -267,35 +263,27 @@ public final class TradeCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft old = DraftFiles.read(file, ledger.epoch());
-                TransactionId id = likeThatOf(old.body(), times.newId(ledger.genesis()));
-                if (!old.hasDeadline() && old.closesMillis() >= System.currentTimeMillis()) {
+                TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens));
+                if (old.closesMillis() >= System.currentTimeMillis()) {
                     throw new SetupException("it can still run until %s, and with a second draft both might"
                             .formatted(Instant.ofEpochMilli(old.closesMillis())));
                 }
                 CommandDeadline deadline = timeout.deadline();
-                switch (new DraftSettler(session.client()).outcome(old, deadline.remaining())) {
-                    case DraftOutcome.Ran(Answer.Refused refused)
+                switch (session.outcome(old.key(), deadline.remaining())) {
+                    case Answer.Refused refused
                     when refused.outcome() == Outcome.CONFLICT ->
                         throw new SetupException(
                                 "another transaction used its id, and may have done the same. Find out what it did");
-                    case DraftOutcome.Ran(Answer.Settled settled) ->
+                    case Answer.Expired _, Answer.Refused _ -> {}
+                    case Answer.Settled settled ->
                         throw new SetupException(
                                 "it settled at height " + settled.height() + ", so it needs no renewing");
-                    case DraftOutcome.Ran _, DraftOutcome.Lapsed _, DraftOutcome.CalledOff _ -> {}
-                    case DraftOutcome.Open _ ->
-                        throw new SetupException(
-                                "it can still run until %s, and with a second draft both might. First: granary trade cancel %s"
-                                        .formatted(Instant.ofEpochMilli(old.closesMillis()), file));
-                    case DraftOutcome.Unanswered _ ->
+                    case Answer.Unknown _, Answer.Invalid _ ->
                         throw new TradeException(
                                 TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
                 }
-                Draft renewed = times.withDeadline(
-                        Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()));
-                if (old.hasDeadline() && !renewed.hasDeadline()) {
-                    renewed = renewed.until(renewed.opensMillis() + old.closesMillis() - old.opensMillis());
-                }
-                return DraftFiles.replace(common, renewed, file);
+                return DraftFiles.replace(
+                        common, Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()), file);
             }
         }
 

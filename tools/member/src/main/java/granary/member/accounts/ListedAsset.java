@@ -1,6 +1,5 @@
 package granary.member.accounts;
 
-import granary.client.trade.SafeText;
 import granary.member.csv.BadRows;
 import granary.member.csv.CsvRow;
 import granary.member.csv.CsvTable;
@@ -9,13 +8,11 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
-import granary.protocol.transaction.MarkedGoods;
 import granary.protocol.transaction.Operation.DefineAsset;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -24,13 +21,11 @@ import java.util.regex.Pattern;
  *
  * @param issuer the serial of the member's account whose keys govern it
  * @param heldByOthers decimal text: how much of it other members' founding accounts are to hold, all together
- * @param restricted whether other members need the issuer's consent to open more accounts in it
  */
-public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers, boolean restricted)
-        implements Encodable {
+public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers) implements Encodable {
     private static final CsvTable TABLE = new CsvTable(
             List.of("code", "scale", "issuer"),
-            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others", "restricted"),
+            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others"),
             List.of("held_by_others"),
             16,
             true);
@@ -46,7 +41,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     /**
      * Reads {@code code,scale,issuer}, with {@code currency} or else {@code commodity,grade,crop_year,measure}, and
-     * optionally {@code held_by_others} and {@code restricted}.
+     * optionally {@code held_by_others}.
      */
     static List<ListedAsset> read(Path file) {
         var assets = new TreeMap<String, ListedAsset>();
@@ -58,8 +53,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                         row.text("code"),
                         goods(row),
                         row.number("issuer"),
-                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others"),
-                        restricted(row)),
+                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others")),
                 (_, asset) -> MalformedException.require(
                         assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code"));
         bad.refuseIfAny();
@@ -67,8 +61,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
     }
 
     public DefineAsset definition(int member, int members) {
-        return new DefineAsset(
-                new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members), restricted);
+        return new DefineAsset(new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members));
     }
 
     public BigInteger minorUnitsHeldByOthers() {
@@ -77,25 +70,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     @Override
     public void write(LayoutWriter out) {
-        out.text(code).put(new MarkedGoods(restricted, goods)).i64(issuer).text(heldByOthers);
-    }
-
-    private static boolean restricted(CsvRow row) {
-        return switch (row.text("restricted").toLowerCase(Locale.ROOT)) {
-            case "" -> goods(row).isRestrictedByDefault();
-            case "true" -> true;
-            case "false" -> false;
-            default -> throw new MalformedException("write 'restricted' as true or false");
-        };
-    }
-
-    /** A spreadsheet's no-break space looks like a space, so the message must show it. */
-    private static String name(CsvRow row, String column) {
-        String name = row.text(column);
-        MalformedException.require(
-                name.matches("[ -~]*"),
-                "%s under \"%s\" may have only plain ASCII characters".formatted(SafeText.quoted(name), column));
-        return name;
+        out.text(code).put(goods).i64(issuer).text(heldByOthers);
     }
 
     private static Goods goods(CsvRow row) {
@@ -103,12 +78,12 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                 row.text("currency").isEmpty() != row.text("commodity").isEmpty(),
                 "give either a currency, or a commodity with its grade, crop_year and measure");
         return row.text("commodity").isEmpty()
-                ? new Goods.Currency(name(row, "currency"), row.smallNumber("scale"))
+                ? new Goods.Currency(row.text("currency"), row.smallNumber("scale"))
                 : new Goods.Grain(
-                        name(row, "commodity"),
-                        name(row, "grade"),
+                        row.text("commodity"),
+                        row.text("grade"),
                         row.smallNumber("crop_year"),
-                        name(row, "measure"),
+                        row.text("measure"),
                         row.smallNumber("scale"));
     }
 }

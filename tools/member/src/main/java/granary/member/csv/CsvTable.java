@@ -45,8 +45,6 @@ public record CsvTable(
     public <T> void read(Path file, RowErrors errors, Function<CsvRow, T> parse, BiConsumer<CsvRow, T> accept) {
         String text = textOf(file);
         char separator = separatorOf(text);
-        boolean headed = needsHeader
-                || text.lines().limit(HEADER_WITHIN_LINES).anyMatch(first -> columnsNamedIn(first) == required.size());
         long line = 1;
         List<String> columns = List.of();
         try (CSVParser parser = CSVParser.parse(text, format(separator))) {
@@ -59,10 +57,10 @@ public record CsvTable(
                 line = parser.getCurrentLineNumber() + 1;
                 long filled =
                         row.cells().stream().filter(cell -> !cell.isEmpty()).count();
-                if (filled == 0 || (columns.isEmpty() && headed && filled == 1)) {
+                if (filled == 0 || (columns.isEmpty() && needsHeader && filled == 1)) {
                     continue;
                 }
-                if (columns.isEmpty() && (headed || row.cells().stream().allMatch(NAME.asMatchPredicate()))) {
+                if (columns.isEmpty() && (needsHeader || row.cells().stream().allMatch(NAME.asMatchPredicate()))) {
                     columns = row.cells().stream().map(CsvTable::columnName).toList();
                     Optional<String> fault = faultOf(columns);
                     if (fault.isPresent()) {
@@ -149,18 +147,14 @@ public record CsvTable(
         return text.lines()
                 .limit(HEADER_WITHIN_LINES)
                 .filter(SEPARATOR.asPredicate())
-                .max(Comparator.comparingLong(this::columnsNamedIn))
+                .max(Comparator.comparingLong(line -> SEPARATOR
+                        .splitAsStream(line.replace("\"", ""))
+                        .map(CsvTable::columnName)
+                        .filter(required::contains)
+                        .count()))
                 .flatMap(header -> SEPARATOR.matcher(header).results().findFirst())
                 .map(found -> found.group().charAt(0))
                 .orElse(',');
-    }
-
-    private long columnsNamedIn(String line) {
-        return SEPARATOR
-                .splitAsStream(line.replace("\"", ""))
-                .map(CsvTable::columnName)
-                .filter(required::contains)
-                .count();
     }
 
     private static CSVFormat format(char separator) {

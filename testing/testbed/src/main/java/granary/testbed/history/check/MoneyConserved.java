@@ -47,7 +47,8 @@ public final class MoneyConserved {
                 .filter(number -> snapshot.register().account(number).isEmpty())
                 .mapToObj(number -> BigInteger.valueOf(snapshot.balances()[number]))
                 .reduce(BigInteger.ZERO, BigInteger::add);
-        return asset.withIssued(asset.issued().subtract(plain));
+        return new Asset(
+                asset.id(), asset.goods(), asset.issuer(), asset.issued().subtract(plain));
     }
 
     private static Optional<BigInteger> issued(RunSetting.Snapshot snapshot) {

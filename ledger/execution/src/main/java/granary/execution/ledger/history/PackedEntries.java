@@ -1,9 +1,10 @@
-package granary.protocol.state;
+package granary.execution.ledger.history;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.state.Entry;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -56,7 +57,7 @@ public final class PackedEntries {
     }
 
     /** The entries' hashes, back to back. */
-    public byte[] hashes() {
+    byte[] hashes() {
         var hashes = new byte[count() * Hash.BYTES];
         HashDomain.ENTRY.hashEach(bytes.array(), starts, 0, count(), hashes);
         return hashes;
