@@ -155,7 +155,7 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
         @Override
         public void received(Peer sender, Message message) {
-            tell(client -> client.receive(sender, message));
+            tell(client -> Incarnation.deliver(client, sender, message));
         }
     }
 }

@@ -1,13 +1,18 @@
 package granary.runtime;
 
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.Message;
 import granary.protocol.port.Clock;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.FixedMembership;
 import granary.protocol.port.Host;
+import granary.protocol.port.Machine;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Network;
 import granary.protocol.port.Parallel;
 import granary.protocol.port.Workers;
+import granary.runtime.disk.DiskFailedException;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.util.Queue;
@@ -19,12 +24,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a state machine, from its start to its crash or close. It delivers all the machine's events, timers and
  * task results, and delivers none once it has ended.
  */
 final class Incarnation implements Executor, Clock, Workers {
+    private static final Logger LOG = LoggerFactory.getLogger(Incarnation.class);
+
     private static final long TURN_NANOS = 1_000_000;
 
     /** A crowded machine splits only work that is this many times as large. One core would not keep up with such blocks. */
@@ -74,6 +83,18 @@ final class Incarnation implements Executor, Clock, Workers {
             }
         } catch (RuntimeException | Error e) {
             fail(e);
+        }
+    }
+
+    /** Hands the machine a message. If that throws, the log names the sender, whom members may have to expel. */
+    static void deliver(Machine machine, Peer sender, Message message) {
+        try {
+            machine.receive(sender, message);
+        } catch (DiskFailedException | DiskDamagedException ofTheDisk) {
+            throw ofTheDisk;
+        } catch (RuntimeException | Error e) {
+            LOG.error("failed on a {} from {}", message.getClass().getSimpleName(), sender, e);
+            throw e;
         }
     }
 

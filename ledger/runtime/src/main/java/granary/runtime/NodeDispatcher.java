@@ -172,7 +172,7 @@ final class NodeDispatcher implements LinkListener {
                 peerPoll.heard(node, state);
             }
         } else {
-            tell(machine -> machine.receive(sender, message));
+            tell(machine -> Incarnation.deliver(machine, sender, message));
         }
     }
 

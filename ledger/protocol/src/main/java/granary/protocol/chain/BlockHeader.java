@@ -3,6 +3,7 @@ package granary.protocol.chain;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.genesis.Epoch;
@@ -19,7 +20,14 @@ public record BlockHeader(long view, long height, long parentView, Hash parent, 
     }
 
     public static BlockHeader read(LayoutReader in) {
-        return new BlockHeader(in.i64(), in.i64(), in.i64(), Hash.read(in), in.i64(), Hash.read(in));
+        return new BlockHeader(number(in), number(in), number(in), Hash.read(in), number(in), Hash.read(in));
+    }
+
+    /** Heights and times have the range of views, so that arithmetic on them cannot overflow either. */
+    private static long number(LayoutReader in) {
+        long number = in.i64();
+        MalformedException.require(number >= 0 && number < Vote.MAX_VIEW, "no block has such a view, height or time");
+        return number;
     }
 
     public Hash digest() {

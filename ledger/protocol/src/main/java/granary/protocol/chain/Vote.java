@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Vote(Choice choice, long view, Hash block) implements Signable {
     /** Views stop far short of overflow, so that arithmetic on a peer's view needs no care. */
-    private static final long MAX_VIEW = 1L << 60;
+    static final long MAX_VIEW = 1L << 60;
 
     public enum Choice {
         NOTARIZE(1),

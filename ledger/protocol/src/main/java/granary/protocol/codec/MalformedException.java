@@ -10,8 +10,7 @@ public class MalformedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public MalformedException(String problem) {
-        // There is no stack trace, because a peer can cause these as fast as it can send.
-        super(problem, null, false, false);
+        super(problem);
     }
 
     /** Reads one field of what a person wrote, so that an error message names that field. */

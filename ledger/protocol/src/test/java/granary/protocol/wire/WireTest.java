@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.Samples;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +36,21 @@ class WireTest {
             for (int length = 0; length < frame.length; length++) {
                 byte[] truncated = Arrays.copyOf(frame, length);
                 assertThatThrownBy(() -> Wire.decode(truncated)).isInstanceOf(MalformedException.class);
+            }
+        }
+    }
+
+    @Test
+    void aHeaderWithANumberThatNoBlockCanHaveIsMalformed() {
+        for (long wild : new long[] {-1, 1L << 60, Long.MAX_VALUE, Long.MIN_VALUE}) {
+            for (BlockHeader header : List.of(
+                    new BlockHeader(wild, 1, 1, Hash.ZERO, 1, Hash.ZERO),
+                    new BlockHeader(1, wild, 1, Hash.ZERO, 1, Hash.ZERO),
+                    new BlockHeader(1, 1, wild, Hash.ZERO, 1, Hash.ZERO),
+                    new BlockHeader(1, 1, 1, Hash.ZERO, wild, Hash.ZERO))) {
+                byte[] frame = Wire.encode(new ExecutionMessage.Echoed(header));
+
+                assertThatThrownBy(() -> Wire.decode(frame)).isInstanceOf(MalformedException.class);
             }
         }
     }
