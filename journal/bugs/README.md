@@ -317,7 +317,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B1181](B1181-a-restored-database-swept-unread.md) | A restored database deleted its pieces in favour of packs that it had not read | fixed |
 | [B1182](B1182-a-foreign-file-passed-the-scrubber.md) | Another node's file passed an executor's scrubber for ever | fixed |
 | [B1183](B1183-a-key-used-twice-across-a-checkpoint.md) | An audit from a checkpoint passed although the member had used a key twice | fixed |
-| [B1184](B1184-a-sector-costs-unconverted-history.md) | One bad sector still costs all the history that a node has not converted | open |
+| [B1184](B1184-a-sector-costs-unconverted-history.md) | One bad sector cost all the history that a node had not converted | fixed |
 | [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
 | [B1140](B1140-damaged-copy-fills-the-disk.md) | A node on a disk that was over half full could not repair itself | fixed |
 | [B840](B840-a-lost-log-named-its-tip.md) | An executor with a lost log named an old tip to readers | fixed |

@@ -13,8 +13,10 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.salvage.SalvageRule;
 import granary.runtime.disk.BlockingStore;
 import granary.runtime.disk.DataFolder;
+import granary.runtime.disk.DatabaseSalvage;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
 import granary.runtime.disk.HistoryFolder;
@@ -43,7 +45,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one node, and restarts its state machine as a new incarnation after a disk fault. If the disk fails, the machine
  * is ended as in a crash and another starts when the disk works again. If the data is damaged, it is set aside and the
- * next incarnation starts with none. Data that is only unreadable is kept, and no other incarnation starts.
+ * next incarnation starts with only the history that could be salvaged. Data that is only unreadable is kept, and no other incarnation starts.
  *
  * <p>The host is in one of four states.
  *
@@ -77,6 +79,7 @@ public final class NodeHost implements AutoCloseable {
     private volatile @Nullable Incarnation incarnation;
     private volatile @Nullable GroupCommitDisk disk;
     private @Nullable OperatorHttpServer operatorPort;
+    private @Nullable DatabaseSalvage salvage;
     private boolean damaged;
     private boolean closed;
 
@@ -209,10 +212,14 @@ public final class NodeHost implements AutoCloseable {
                 checkDiskHeaderWithoutWriting();
             }
             if (damaged) {
-                LOG.error(
-                        "the damaged data is now in {}; starting with an empty disk. Delete it once this node is ready",
-                        folder.setAside());
+                folder.setAside();
                 damaged = false;
+            }
+            DatabaseSalvage begun = folder.salvage(new SalvageRule(identity));
+            salvage = begun;
+            if (begun != null) {
+                later(0, () -> salvageMore(begun));
+                return;
             }
             GroupCommitDisk opened = openDisk(next);
             disk = opened;
@@ -223,6 +230,28 @@ public final class NodeHost implements AutoCloseable {
                         identity.self());
             }
             loop.execute(() -> dispatcher.begin(next, opened, host -> factory.apply(host, opened)));
+        } catch (DiskFailedException | DiskDamagedException e) {
+            onMachineFailed(e);
+        }
+    }
+
+    /** Each file is a step of its own, so that the node can be stopped between two. */
+    private void salvageMore(DatabaseSalvage current) {
+        try {
+            if (current.filesLeft() > 0) {
+                String reason =
+                        "salvaging the history in its damaged database: " + current.filesLeft() + " files to go";
+                loop.execute(() -> dispatcher.halt(reason));
+                current.salvageNextFile();
+                later(0, () -> salvageMore(current));
+                return;
+            }
+            LOG.error(
+                    "the damaged data is now in {}; starting with the {} records of history that were salvaged from it",
+                    folder.path().resolve(current.finish()),
+                    current.rows());
+            endIncarnation();
+            later(0, this::beginIncarnation);
         } catch (DiskFailedException | DiskDamagedException e) {
             onMachineFailed(e);
         }
@@ -324,6 +353,10 @@ public final class NodeHost implements AutoCloseable {
         if (disk != null) {
             disk.close();
         }
+        if (salvage != null) {
+            salvage.close();
+        }
+        salvage = null;
         incarnation = null;
         disk = null;
     }

@@ -153,7 +153,7 @@ public final class ClosedResults implements ClosedRows {
 
         /** These peaks also are all that later blocks' proofs need of this volume. */
         @Override
-        public Writes keptRows() {
+        public Writes onFiled() {
             var writes = new Writes();
             StoredBlocks.putPeaks(writes, requireNonNull(history));
             return writes;

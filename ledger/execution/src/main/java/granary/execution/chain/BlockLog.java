@@ -14,6 +14,7 @@ import granary.protocol.mark.VoteMarker;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvagedBlocks;
 import granary.protocol.verify.Verified;
 import java.util.List;
 import java.util.NavigableMap;
@@ -253,6 +254,19 @@ final class BlockLog implements ServedChain {
         missing.forEach(block -> unsynced.delete(LogTable.FINALIZATIONS.key(block.height())));
         put(missing, verified.value());
         linkDownTo(missing.getFirst().header());
+    }
+
+    /** Stores salvaged blocks that end on the gap's highest block. */
+    void fill(SalvagedBlocks.Run run) {
+        for (Block block : run.blocks()) {
+            unsynced.put(LogTable.BLOCKS.key(block.height()), block.encode())
+                    .delete(LogTable.FINALIZATIONS.key(block.height()));
+        }
+        run.finalizations()
+                .forEach((height, finalization) ->
+                        unsynced.put(LogTable.FINALIZATIONS.key(height), finalization.encode()));
+        unsynced.append(run.removal());
+        linkDownTo(run.blocks().getFirst().header());
     }
 
     /** The disk holds the gap's blocks from this one up. */

@@ -15,6 +15,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.request.PageRequester;
 import granary.protocol.request.Request;
+import granary.protocol.salvage.SalvagedBlocks;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
@@ -45,6 +46,7 @@ final class LogBackfill {
     private final BlockLog log;
 
     private final PageRequester pages;
+    private final boolean hasSalvage;
     private LogGap wanted = LogGap.NONE;
     private Verifier verifier;
     private boolean checking;
@@ -54,6 +56,7 @@ final class LogBackfill {
         this.host = host;
         this.disk = disk;
         this.log = log;
+        hasSalvage = SalvagedBlocks.areOn(disk);
         pages = new PageRequester(
                 host,
                 Request.inTurn(sourcesOf(identity), host.random().nextInt(Committee.MAX_SIZE)),
@@ -95,7 +98,7 @@ final class LogBackfill {
         if (gap.blocks() > 0) {
             host.workers().runInBackground(() -> lowestOnDisk(gap), found -> {
                 if (gap.equals(log.gap())) {
-                    found.ifPresentOrElse(this::link, this::ask);
+                    found.ifPresentOrElse(this::link, hasSalvage ? () -> trySalvage(gap) : this::ask);
                 }
             });
         }
@@ -143,6 +146,20 @@ final class LogBackfill {
             bytes += block.bytes();
         }
         return Optional.ofNullable(lowest);
+    }
+
+    private void trySalvage(LogGap gap) {
+        host.workers()
+                .runInBackground(
+                        () -> SalvagedBlocks.downFrom(disk, gap.throughHeight(), gap.digest(), gap.fromHeight()),
+                        run -> {
+                            if (gap.equals(log.gap()) && run.blocks().isEmpty()) {
+                                ask();
+                            } else if (gap.equals(log.gap())) {
+                                log.fill(run);
+                                log.sync();
+                            }
+                        });
     }
 
     private void link(BlockHeader lowest) {

@@ -4,6 +4,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.mark.StampRange;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.salvage.SalvageRule;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -14,9 +15,9 @@ public enum LogTable {
     STAMPS(StampRange.TABLE),
     STATE(21),
     /** Final blocks, by height. */
-    BLOCKS(22),
+    BLOCKS(SalvageRule.LOG_BLOCKS_TABLE),
     /** The finalizations of those blocks that came with one of their own, by height. */
-    FINALIZATIONS(23),
+    FINALIZATIONS(SalvageRule.LOG_FINALIZATIONS_TABLE),
     /** What the node has promised in its last recovery. */
     PROMISE(24);
 

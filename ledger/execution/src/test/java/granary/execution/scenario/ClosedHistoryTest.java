@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.genesis.Volumes;
 import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.RowLayout;
+import granary.protocol.salvage.SalvagedBlocks;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNetwork;
@@ -296,6 +298,22 @@ class ClosedHistoryTest {
                 .isNotEmpty()
                 .noneMatch(
                         name -> name.number() == aged.world.genesis().volumes().of(aged.earlyHeight));
+    }
+
+    /** B1184. */
+    @Test
+    void aDamagedLogIsFilledFromItsOwnSalvagedBlocks() {
+        var aged = new AgedLayer(Volumes.STANDARD.blocks(), 3);
+        aged.layer.setLoad(0);
+        aged.world.runFor(400_000);
+        aged.world.links().drop(envelope -> envelope.carries(ChainMessage.Ancestors.class));
+
+        aged.node.disk().rot(aged.earlyKey(RESULTS));
+
+        aged.world.runUntil(() -> !aged.node.disk().hasRot(), 130_000);
+        assertThat(SalvagedBlocks.areOn(aged.node.disk().inspect())).isTrue();
+        aged.world.runUntil(aged.node::isUp);
+        aged.assertHoldsEverything(aged.node);
     }
 
     /** F18. */

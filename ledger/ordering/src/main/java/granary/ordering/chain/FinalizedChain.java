@@ -20,6 +20,7 @@ import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.FileCatalogue;
+import granary.protocol.salvage.SalvagedBlocks;
 import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.verify.Verified;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class FinalizedChain implements ServedChain {
 
     private final Disk disk;
     private final long batchLifetimeMillis;
+    private final boolean hasSalvage;
     private final RecentBlocks recent = new RecentBlocks();
     private final NavigableMap<Long, Gap> gaps = new TreeMap<>();
 
@@ -102,6 +104,7 @@ public final class FinalizedChain implements ServedChain {
         this.disk = disk;
         this.epoch = epoch;
         batchLifetimeMillis = epoch.timing().batchLifetimeMillis();
+        hasSalvage = SalvagedBlocks.areOn(disk);
         OrderingTable.GAPS.all(disk, Gap::read).forEach(gap -> gaps.put(gap.fromHeight(), gap));
         Block block = OrderingTable.FINAL_BLOCKS.lastBelow(disk, Long.MAX_VALUE, Block::read);
         head = block == null ? BlockHeader.first(epoch) : block.header();
@@ -287,6 +290,25 @@ public final class FinalizedChain implements ServedChain {
                         .toList(),
                 writes,
                 written);
+    }
+
+    /** Whether the disk had salvaged blocks when the node started. */
+    public boolean hasSalvage() {
+        return hasSalvage;
+    }
+
+    /** Runs as a task, and returns the salvaged blocks at the top of the gap. */
+    public SalvagedBlocks.Run salvagedIn(Gap gap) {
+        return SalvagedBlocks.downFrom(disk, gap.throughHeight(), gap.above().parent(), gap.fromHeight());
+    }
+
+    /** The gap must still be open. */
+    public void fillFromSalvage(Gap gap, SalvagedBlocks.Run run, Runnable written) {
+        var writes = new Writes().append(run.removal());
+        run.finalizations()
+                .forEach((height, finalization) ->
+                        writes.put(OrderingTable.FINALIZATIONS.key(height), finalization.encode()));
+        fill(gap, run.blocks(), writes, written);
     }
 
     /**

@@ -7,6 +7,7 @@ import granary.protocol.mark.StampRange;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvageRule;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -23,8 +24,8 @@ public enum OrderingTable {
     VOTES(4),
     CERTIFICATES(5),
     PENDING_BLOCKS(6),
-    FINAL_BLOCKS(7),
-    FINALIZATIONS(8),
+    FINAL_BLOCKS(SalvageRule.CHAIN_BLOCKS_TABLE),
+    FINALIZATIONS(SalvageRule.CHAIN_FINALIZATIONS_TABLE),
     GAPS(9),
     /** The length of a volume, if it is not the standard one, for whoever inspects the disk. */
     VOLUME_BLOCKS(14),

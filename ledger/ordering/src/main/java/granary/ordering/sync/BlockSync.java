@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches final blocks from peers when this node is behind: up to the tip, then the gaps below, newest first.
  * Executors and leavers can fill a gap too. */
@@ -47,9 +48,14 @@ public final class BlockSync {
     private final LogFetcher logs;
     private final Consumer<Verified<VoteCertificate>> certified;
     private final Runnable changed;
+    private final boolean votes;
     private final BitSet checking = new BitSet();
     private List<NodeId> preferredPeers = List.of();
     private int unwrittenSegments;
+    private boolean readingSalvage;
+
+    /** The last gap whose top block was not among the salvaged ones. */
+    private FinalizedChain.@Nullable Gap beyondSalvage;
 
     public BlockSync(
             NodeIdentity identity,
@@ -67,6 +73,7 @@ public final class BlockSync {
         this.backfill = backfill;
         this.certified = certified;
         this.changed = changed;
+        votes = identity.isSeated();
     }
 
     /**
@@ -92,15 +99,33 @@ public final class BlockSync {
     }
 
     private void askFor(FinalizedChain.Gap gap) {
-        if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS) {
+        if (unwrittenSegments < MAX_UNWRITTEN_SEGMENTS && !triesSalvage(gap)) {
             var request = new HistoryRequest(gap.fromHeight(), gap.throughHeight());
             backfill.wantNow(request, preferredPeers);
             logs.want(gap);
             backfill.showIfUnanswered(request, certificates::highest);
         }
-        if (!chain.knowsLiveBatches()) {
+        if (votes && !chain.knowsLiveBatches()) {
             backfill.want(new BlockRequest(gap.above().parent()), List.of());
         }
+    }
+
+    /** Returns whether the node's own salvaged blocks may yet fill the top of the gap, so that no peer need be asked. */
+    private boolean triesSalvage(FinalizedChain.Gap gap) {
+        if (chain.hasSalvage() && !readingSalvage && !gap.equals(beyondSalvage)) {
+            readingSalvage = true;
+            host.workers().runInBackground(() -> chain.salvagedIn(gap), run -> {
+                readingSalvage = false;
+                if (run.blocks().isEmpty()) {
+                    beyondSalvage = gap;
+                } else if (chain.highestGap().equals(Optional.of(gap))) {
+                    unwrittenSegments++;
+                    chain.fillFromSalvage(gap, run, this::onWritten);
+                }
+                changed.run();
+            });
+        }
+        return readingSalvage;
     }
 
     public void onHistory(NodeId sender, ChainSegment segment) {

@@ -35,6 +35,23 @@ class ScrubbingTest {
         assertStartsAgainAndRefills();
     }
 
+    /** B1184. */
+    @Test
+    void blocksThatOnlyTheDamagedDatabaseHasAreSalvaged() {
+        byte[] unique = keyOf(cluster.chain().get(3));
+        for (SimNode peer : cluster.orderers().subList(1, 4)) {
+            peer.markFaulty();
+            peer.disk().tamper(new Writes().delete(unique));
+        }
+        node.disk().rot(keyOf(cluster.chain().get(5)));
+        cluster.world.allowWaitsOf(2 * restMillis);
+
+        cluster.world.runUntil(() -> node.monitor().metric("disk_losses") > 0, 2 * restMillis);
+
+        cluster.awaitReady(List.of(node));
+        cluster.assertHoldsWholeChain(node);
+    }
+
     @Test
     void alteredBlockThatIsWellFormedStopsTheNodeUntilItsOperatorSetsTheDiskAside() {
         int index = cluster.chain().size() - 100;

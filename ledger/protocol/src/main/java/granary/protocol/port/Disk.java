@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A machine never handles a failing disk. If a write fails, its callback never comes: the host ends the machine as a
  * crash would, and starts a new one when the disk works again. If a read meets damage, the host sets the data aside and
- * starts a new machine on an empty disk. Only the store can find damage. A machine that cannot decode or verify what it
+ * starts a new machine on a disk that has only the pieces or blocks that were still sound. Only the store can find damage. A machine that cannot decode or verify what it
  * reads throws {@link UnreadableDataException}, and the host then stops for good and keeps the data.
  *
  * <p>Reads block, and may be made from tasks. They see a write once its callback has come, and perhaps before.

@@ -13,6 +13,7 @@ import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvagedBlocks;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -176,6 +177,11 @@ public final class ClosedChain implements ClosedRows {
         public boolean stillHolds() {
             Block present = block(disk, volumes.lastHeight(volume) + 1);
             return present != null && present.header().equals(aboveVolume);
+        }
+
+        @Override
+        public Writes onFiled() {
+            return SalvagedBlocks.removalOf(disk, volumes.firstHeight(volume), volumes.lastHeight(volume));
         }
 
         private void verify(Block block, byte @Nullable [] finalization) {

@@ -167,7 +167,7 @@ public final class ClosedHistory {
                         writes.deleteRange(layout.firstKey(table, number), layout.firstKey(table, number + 1)));
         filedInRound = true;
         host.monitor().count("history.files_filed", 1);
-        disk.write(writes.append(job.check().keptRows()), () -> {
+        disk.write(writes.append(job.check().onFiled()), () -> {
             layout.tables()
                     .forEach(table -> disk.reclaim(layout.firstKey(table, number), layout.firstKey(table, number + 1)));
             if (job.purpose() == FilingJob.Purpose.ADOPT && job.check().stillHolds()) {

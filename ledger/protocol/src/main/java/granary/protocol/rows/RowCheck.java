@@ -33,8 +33,8 @@ public interface RowCheck {
         return true;
     }
 
-    /** The rows that also stay in the database, because the file's repair would need them. */
-    default Writes keptRows() {
+    /** What else changes once the file is listed: rows that its repair would need stay in the database, and needless ones go. */
+    default Writes onFiled() {
         return new Writes();
     }
 }

@@ -1,14 +1,15 @@
 package granary.runtime.disk;
 
 import granary.protocol.genesis.Layer;
+import granary.protocol.salvage.SalvageRule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -204,23 +205,25 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /**
-     * Moves the closed store out of the way, and returns its new path. Two damaged stores are kept: the first, which
-     * has the longest history, and the latest. Both are deleted if the disk fills.
-     */
-    public Path setAside() {
+    /** Moves the closed store out of the way, to be {@linkplain #salvage salvaged}. */
+    public void setAside() {
         try {
-            Path folder = pinned().path();
-            String aside =
-                    Files.exists(folder.resolve(DamagedCopies.FIRST)) ? DamagedCopies.LATEST : DamagedCopies.FIRST;
             if (!isEmpty()) {
-                Folders.delete(folder.resolve(aside));
-                Files.move(folder.resolve(DATABASE), folder.resolve(aside), StandardCopyOption.ATOMIC_MOVE);
-                Folders.sync(folder);
+                DamagedCopies.setAside(pinned().path(), pinned().path().resolve(DATABASE));
             }
-            return path.resolve(aside);
         } catch (IOException e) {
             throw new DiskFailedException("cannot set the damaged data aside: " + e, e);
+        }
+    }
+
+    /** Begins or resumes the salvage of a store that was set aside, or returns null if there is none. The store must be closed. */
+    public @Nullable DatabaseSalvage salvage(SalvageRule rule) {
+        Path folder = pinned().path();
+        List<Path> waiting = DamagedCopies.unsalvaged(folder);
+        try {
+            return waiting.isEmpty() ? null : new DatabaseSalvage(folder, waiting.getLast(), rule, open());
+        } catch (IOException e) {
+            throw new DiskFailedException("cannot salvage the damaged data: " + e, e);
         }
     }
 

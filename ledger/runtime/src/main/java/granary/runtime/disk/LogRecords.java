@@ -1,5 +1,6 @@
 package granary.runtime.disk;
 
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,6 +10,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,6 +29,8 @@ final class LogRecords {
     /** A write is one record, or is split at the ends of blocks into a first, some middle ones and a last. */
     private static final Set<Integer> FINAL_KINDS = Set.of(1, 4);
 
+    private static final Set<Integer> OPENING_KINDS = Set.of(1, 2);
+
     private LogRecords() {}
 
     /** After a record that is torn the walk goes on with the next block, as the reader of RocksDB does. */
@@ -42,6 +46,34 @@ final class LogRecords {
             }
             return false;
         }
+    }
+
+    /** Passes on each write of a log. After a torn record it passes on the start of that write, and goes on with the next block. */
+    static void forEachWrite(Path log, Consumer<ByteBuffer> each) throws IOException {
+        var write = new ByteArrayOutputStream();
+        Runnable endWrite = () -> {
+            each.accept(ByteBuffer.wrap(write.toByteArray()));
+            write.reset();
+        };
+        boolean hasStart = false;
+        try (InputStream in = Files.newInputStream(log)) {
+            for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
+                for (int start = 0; start != TORN && start + HEADER_BYTES <= block.length; ) {
+                    int kind = block[start + KIND_AT];
+                    int end = endOfRecord(block, start, block.length);
+                    hasStart = end != TORN && (hasStart || OPENING_KINDS.contains(kind));
+                    if (hasStart) {
+                        write.write(block, start + HEADER_BYTES, end - start - HEADER_BYTES);
+                    }
+                    if (end == TORN || FINAL_KINDS.contains(kind)) {
+                        hasStart = false;
+                        endWrite.run();
+                    }
+                    start = end;
+                }
+            }
+        }
+        endWrite.run();
     }
 
     /** Whether this stretch of a log, which begins where a write ended, holds whole writes and nothing else. */
@@ -77,7 +109,7 @@ final class LogRecords {
         return end <= limit && fields.getInt(start) == checksum(block, start + KIND_AT, end) ? end : TORN;
     }
 
-    private static int checksum(byte[] block, int from, int to) {
+    static int checksum(byte[] block, int from, int to) {
         var crc = new CRC32C();
         crc.update(block, from, to - from);
         return Integer.rotateRight((int) crc.getValue(), 15) + CHECKSUM_MASK;

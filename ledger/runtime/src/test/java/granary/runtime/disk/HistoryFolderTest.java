@@ -132,7 +132,7 @@ class HistoryFolderTest {
         byte[] bytes = publish(NAME, 100);
         Path left = Files.write(dir.resolve("data/files/.drafts/pack-9"), bytes);
 
-        var _ = folder.setAside();
+        folder.setAside();
         folder.open().close();
 
         assertThat(read(NAME, 0, 100)).isEqualTo(bytes);
@@ -140,9 +140,8 @@ class HistoryFolderTest {
     }
 
     @Test
-    void aDamagedDatabaseIsKeptUntilItsRoomIsNeeded() {
-        folder.open().close();
-        Path aside = folder.setAside();
+    void aSalvagedDatabaseIsKeptUntilItsRoomIsNeeded() throws IOException {
+        Path aside = Files.createDirectories(dir.resolve("data/damaged-first"));
 
         assertThat(files.hasRoomFor(1)).isTrue();
         assertThat(aside).exists();

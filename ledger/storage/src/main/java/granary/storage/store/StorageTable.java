@@ -6,6 +6,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.salvage.SalvageRule;
 import java.util.Arrays;
 import java.util.function.Function;
 
@@ -16,7 +17,7 @@ import java.util.function.Function;
  */
 public enum StorageTable {
     /** {@link BatchKey} to {@link StoredPiece}. */
-    PIECES(1),
+    PIECES(SalvageRule.PIECES_TABLE),
     /** {@link BatchKey} to what the {@link PieceStore} knows of a batch that the chain has not yet passed. */
     CURRENT(2),
     /** A {@link RepairQueue} of pieces that this node signed for and lacks. */

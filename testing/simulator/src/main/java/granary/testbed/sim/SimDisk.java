@@ -6,6 +6,7 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvageRule;
 import granary.protocol.state.Entry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ public final class SimDisk {
     public record Copy(List<Disk.Entry> entries, Map<ImmutableFiles.Name, SimFiles.Contents> files) {
         public static final Copy EMPTY = new Copy(List.of(), Map.of());
 
-        /** What is left once a damaged database has been set aside. */
+        /** What is left if the database is lost. */
         public Copy onlyFiles() {
             return new Copy(List.of(), files);
         }
@@ -129,6 +130,15 @@ public final class SimDisk {
 
     public boolean hasUnsyncedWrites() {
         return !waiting.isEmpty() || !unsynced.isEmpty();
+    }
+
+    /** What is left once a damaged database has been salvaged. */
+    Copy salvaged(SalvageRule rule) {
+        List<Disk.Entry> sound = durable.entrySet().stream()
+                .filter(stored -> !rotten.contains(stored.getKey()))
+                .flatMap(stored -> rule.keep(entry(stored)).stream())
+                .toList();
+        return new Copy(sound, new TreeMap<>(files.durable()));
     }
 
     boolean isFull() {

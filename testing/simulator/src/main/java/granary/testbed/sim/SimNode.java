@@ -19,6 +19,7 @@ import granary.protocol.port.NodeMachine;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvageRule;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -302,7 +303,7 @@ public final class SimNode extends SimProcess {
             throw new Violation(this + " took its sound disk for damaged", damage);
         }
         world.note(this + " finds its disk damaged");
-        replaceDisk(disk.copy().onlyFiles());
+        replaceDisk(disk.salvaged(new SalvageRule(identity)));
         waitingForDisk = true;
         world.after(RESTART_MILLIS, this::onDiskWorking);
     }

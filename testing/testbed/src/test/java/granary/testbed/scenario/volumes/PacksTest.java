@@ -16,7 +16,6 @@ import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -256,7 +255,6 @@ class PacksTest {
     }
 
     @Test
-    @KnownBug(value = "B1184", failsWith = "the pieces that were fetched again")
     void damageThatTheScrubberMeetsInABacklogCostsOnlyThatPiece() {
         files.setRoom(0);
         packing.payFor(6000);

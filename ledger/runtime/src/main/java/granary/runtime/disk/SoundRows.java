@@ -1,0 +1,118 @@
+package granary.runtime.disk;
+
+import granary.protocol.codec.Bytes;
+import granary.protocol.port.Disk;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Reads every row whose checksum holds from a log or a blob file of RocksDB. RocksDB's Java interface reads those only through
+ * a database that opens, and {@link TableRows} does the same for table files.
+ */
+final class SoundRows {
+    private static final int BLOB_FILE_HEADER_BYTES = 30;
+
+    /** The lengths of the key and the value, the checksum of those two numbers, and that of the key and the value. */
+    static final int BLOB_HEADER_BYTES = 32;
+
+    private static final int BLOB_HEADER_CHECKSUM_AT = 24;
+    private static final int WRITE_HEADER_BYTES = 12;
+    private static final int PUT = 1;
+
+    /** A deletion, a put, a merge and the deletion of a range, outside the default column family. */
+    private static final Set<Integer> WITH_FAMILY = Set.of(4, 5, 6, 14);
+
+    private static final Set<Integer> WITHOUT_VALUE = Set.of(0, 4);
+
+    private SoundRows() {}
+
+    /** Reads what was put into the default column family. Of a write with a damaged part, it reads the rows before that. */
+    static void inLog(Path log, Consumer<Disk.Entry> each) throws IOException {
+        LogRecords.forEachWrite(log, write -> {
+            try {
+                for (write.get(new byte[WRITE_HEADER_BYTES]); write.hasRemaining(); ) {
+                    int kind = write.get();
+                    if (WITH_FAMILY.contains(kind)) {
+                        var _ = varint(write);
+                    }
+                    Bytes key = sized(write);
+                    Bytes value = WITHOUT_VALUE.contains(kind) ? Bytes.EMPTY : sized(write);
+                    if (kind == PUT) {
+                        each.accept(new Disk.Entry(key, value));
+                    }
+                }
+            } catch (BufferUnderflowException _) {
+                // The rest of this write lay in the damaged part.
+            }
+        });
+    }
+
+    /**
+     * @param starts gives the offsets of the file's records, if one's header is damaged. Searching for the next header would also
+     *     find any that a member has put inside a transaction
+     */
+    static void inBlobFile(Path path, Supplier<NavigableSet<Long>> starts, Consumer<Disk.Entry> each)
+            throws IOException {
+        try (var file = new RandomAccessFile(path.toFile(), "r")) {
+            long end = file.length();
+            NavigableSet<Long> known = null;
+            var header = new byte[BLOB_HEADER_BYTES];
+            ByteBuffer fields = ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN);
+            for (long at = BLOB_FILE_HEADER_BYTES; at + BLOB_HEADER_BYTES <= end; ) {
+                file.seek(at);
+                file.readFully(header);
+                long length = fields.getLong(0) + fields.getLong(Long.BYTES);
+                if (fields.getInt(BLOB_HEADER_CHECKSUM_AT) != LogRecords.checksum(header, 0, BLOB_HEADER_CHECKSUM_AT)
+                        || length > end - at - BLOB_HEADER_BYTES) {
+                    // The footer is as long as a header.
+                    if (at + BLOB_HEADER_BYTES == end) {
+                        return;
+                    }
+                    known = known == null ? starts.get() : known;
+                    at = Objects.requireNonNullElse(known.higher(at), end);
+                    continue;
+                }
+                var row = new byte[Math.toIntExact(length)];
+                file.readFully(row);
+                if (fields.getInt(BLOB_HEADER_CHECKSUM_AT + Integer.BYTES) == LogRecords.checksum(row, 0, row.length)) {
+                    int keyBytes = Math.toIntExact(fields.getLong(0));
+                    each.accept(new Disk.Entry(
+                            Bytes.wrap(Arrays.copyOf(row, keyBytes)),
+                            Bytes.wrap(Arrays.copyOfRange(row, keyBytes, row.length))));
+                }
+                at += BLOB_HEADER_BYTES + length;
+            }
+        }
+    }
+
+    static long varint(ByteBuffer in) {
+        long value = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = in.get();
+            value |= (next & 0x7fL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+    }
+
+    private static Bytes sized(ByteBuffer in) {
+        long length = varint(in);
+        if (length < 0 || length > in.remaining()) {
+            throw new BufferUnderflowException();
+        }
+        var bytes = new byte[(int) length];
+        in.get(bytes);
+        return Bytes.wrap(bytes);
+    }
+}

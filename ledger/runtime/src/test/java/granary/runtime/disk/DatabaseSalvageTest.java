@@ -1,0 +1,179 @@
+package granary.runtime.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.batch.BatchCode;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.port.Disk;
+import granary.protocol.port.NodeIdentity;
+import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvageRule;
+import granary.runtime.Loopback;
+import granary.testkit.Slow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** B1184. A holder's database has small pieces in a table file, large ones in a blob file, and both in its log. */
+@Slow
+class DatabaseSalvageTest {
+    private static final NodeId HOLDER = new NodeId(Layer.STORAGE, 1);
+    private static final int SECTOR_BYTES = 512;
+    private static final byte[] STATE = {5};
+
+    @TempDir
+    Path dir;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Set<Disk.Entry> pieces = new HashSet<>();
+    private NodeIdentity identity;
+
+    @BeforeEach
+    void fill() {
+        try (var net = new Loopback(dir)) {
+            identity = net.identity(HOLDER);
+        }
+        for (int opening = 0; opening < 2; opening++) {
+            try (DataFolder folder = DataFolder.hold(dir.resolve("sound"), Layer.STORAGE);
+                    BlockingStore store = folder.open()) {
+                for (int number = 0; number < 500; number++) {
+                    Disk.Entry piece = piece(HOLDER.index(), number % 10 == 0 ? 4000 : 300);
+                    pieces.add(piece);
+                    store.apply(List.of(put(piece)), false);
+                }
+                store.apply(List.of(put(piece(HOLDER.index() + 1, 300)).put(STATE, new byte[100])), true);
+            }
+        }
+    }
+
+    /** A sector can touch two blobs, two table blocks of 4 KiB, or one log block of 32 KiB. */
+    @ParameterizedTest
+    @CsvSource({".blob, 2", ".sst, 26", ".log, 62", "MANIFEST, 0", "CURRENT, 0"})
+    void aZeroedSectorCostsOnlyThePiecesThatShareItsChecksum(String kind, int mostLost) throws IOException {
+        Path name = filesOf("sound/db").stream()
+                .map(Path::getFileName)
+                .filter(file -> file.toString().contains(kind))
+                .findFirst()
+                .orElseThrow();
+        byte[] sound = Files.readAllBytes(dir.resolve("sound/db").resolve(name));
+        int sectors = Math.ceilDiv(sound.length, SECTOR_BYTES);
+        int lostInAll = 0;
+        // A table's own index lies in its last twentieth.
+        for (int sector = 0; sector < sectors - sectors / 20; sector += 1 + sectors / 12) {
+            byte[] damaged = sound.clone();
+            Arrays.fill(damaged, sector * SECTOR_BYTES, Math.min(sound.length, (sector + 1) * SECTOR_BYTES), (byte) 0);
+            Files.write(copyDatabase().resolve(name), damaged);
+
+            Set<Disk.Entry> kept = salvageCopy();
+
+            assertThat(pieces.containsAll(kept)).isTrue();
+            assertThat(pieces.size() - kept.size())
+                    .as("lost to sector %d", sector)
+                    .isBetween(0, mostLost);
+            lostInAll += pieces.size() - kept.size();
+        }
+        assertThat(lostInAll).isGreaterThanOrEqualTo(mostLost);
+    }
+
+    @Test
+    void piecesBetweenTwoDamagedBlocksOfATableAreKept() throws IOException {
+        var _ = copyDatabase();
+        Path table = filesOf("copy/db").stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[bytes.length / 5] ^= 1;
+        bytes[bytes.length / 2] ^= 1;
+        bytes[bytes.length * 4 / 5] ^= 1;
+        Files.write(table, bytes);
+
+        assertThat(pieces.size() - salvageCopy().size()).isBetween(3, 39);
+    }
+
+    @Test
+    void neitherAFullDiskNorAStopNorMoreDamageAfterAnyFileLosesAPiece() throws IOException {
+        var _ = copyDatabase();
+        try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
+            folder.setAside();
+            for (int files = filesOf("sound/db").size(); files > 0; files--) {
+                var _ = DamagedCopies.makeRoom(folder.path(), Long.MAX_VALUE);
+                try (DatabaseSalvage salvage = folder.salvage(new SalvageRule(identity))) {
+                    assertThat(salvage.filesLeft()).isEqualTo(files);
+                    salvage.salvageNextFile();
+                }
+            }
+        }
+
+        assertThat(salvageCopy()).isEqualTo(pieces);
+        assertThat(dir.resolve("copy").toFile().list()).noneMatch(name -> name.startsWith("unsalvaged"));
+    }
+
+    /** Returns every row of the new database. */
+    private Set<Disk.Entry> salvageCopy() {
+        var rule = new SalvageRule(identity);
+        try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
+            folder.setAside();
+            for (DatabaseSalvage next = folder.salvage(rule); next != null; next = folder.salvage(rule)) {
+                try (DatabaseSalvage salvage = next) {
+                    while (salvage.filesLeft() > 0) {
+                        salvage.salvageNextFile();
+                    }
+                    assertThat(folder.path().resolve(salvage.finish())).exists();
+                }
+            }
+            try (BlockingStore store = folder.open()) {
+                return new HashSet<>(store.scan(new byte[] {0}, new byte[] {100}, Integer.MAX_VALUE));
+            }
+        }
+    }
+
+    private Path copyDatabase() throws IOException {
+        Folders.delete(dir.resolve("copy"));
+        Path copy = Files.createDirectories(dir.resolve("copy/db"));
+        for (Path file : filesOf("sound/db")) {
+            Files.copy(file, copy.resolve(file.getFileName()));
+        }
+        return copy;
+    }
+
+    private List<Path> filesOf(String folder) throws IOException {
+        try (Stream<Path> files = Files.list(dir.resolve(folder))) {
+            return files.toList();
+        }
+    }
+
+    private Disk.Entry piece(int seat, int batchBytes) {
+        var batch = new byte[batchBytes];
+        random.nextBytes(batch);
+        BatchCode code = identity.verifier().batches().code();
+        BatchCode.Coded coded = code.encode(batch);
+        long millis = 1_800_000_000_000L + 100L * pieces.size();
+        var header = new BatchHeader(HOLDER, batchBytes, 1, coded.root(), millis, millis + 30_000);
+        var key = new LayoutWriter()
+                .u8(SalvageRule.PIECES_TABLE)
+                .i64(header.expiryMillis())
+                .put(header.id());
+        var value = new LayoutWriter().put(header).u8(1).put(coded.pieces().get(code.pieceOf(seat, header.id())));
+        return new Disk.Entry(Bytes.wrap(key.toArray()), Bytes.wrap(value.toArray()));
+    }
+
+    private static Writes put(Disk.Entry row) {
+        return new Writes().put(row.key().array(), row.value().array());
+    }
+}
