@@ -132,6 +132,25 @@ sealed interface OrdererRole {
         }
     }
 
+    /** The role of a node that has seen two branches finalized, until the next epoch. It still names the tip of its own. */
+    record Forked(OrdererRole stopped, long height) implements OrdererRole {
+        @Override
+        public void start() {}
+
+        @Override
+        public NodeStatus status() {
+            return new NodeStatus(
+                    NodeStatus.State.HALTED, height, "ordering has forked, and it waits for the members' recovery");
+        }
+
+        @Override
+        public void receive(Peer sender, Message message) {
+            if (message instanceof TipRequest) {
+                stopped.receive(sender, message);
+            }
+        }
+    }
+
     record Leaving(BlockTree tree) implements OrdererRole {
         /** The last blocks of its epoch may still be pending, and its successors may need them. */
         @Override

@@ -2,13 +2,17 @@ package granary.ordering;
 
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.ChainScrubber;
+import granary.ordering.chain.ForkEvidence;
 import granary.ordering.chain.OrdererHistory;
 import granary.ordering.chain.OrderingTable;
 import granary.ordering.chain.WriteCoalescingDisk;
 import granary.ordering.consensus.NewcomerSync;
 import granary.ordering.consensus.Simplex;
 import granary.ordering.vote.VoteSigner;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.charter.Charter;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceServer;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.serve.ChainServer;
@@ -32,6 +36,9 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.TieredDisk;
+import granary.protocol.verify.Verified;
+import granary.protocol.verify.Verifier;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -47,11 +54,13 @@ public final class OrderingNode implements NodeMachine {
     private final BlockTree tree;
     private final ChainServer server;
     private final VoteSigner voteSigner;
+    private Verifier verifier;
     private HostScope scope;
     private OrdererRole role;
 
     public OrderingNode(NodeIdentity identity, Host host, Disk disk) {
         this.host = host;
+        verifier = identity.verifier();
         this.disk = OrdererHistory.tiered(identity.genesis(), new WriteCoalescingDisk(disk, host.clock()));
         tree = BlockTree.on(this.disk, identity.epoch());
         history = new OrdererHistory(identity.genesis(), host, this.disk, tree.chain());
@@ -74,12 +83,15 @@ public final class OrderingNode implements NodeMachine {
 
     @Override
     public void start() {
+        // The role is in the middle of a step when it meets a fork.
+        tree.ifForked((rivals, finalization) -> scope.host().clock().after(0, () -> onFork(rivals, finalization)));
         role.start();
         history.start();
     }
 
     @Override
     public void enter(NodeIdentity identity) {
+        verifier = identity.verifier();
         role.stop();
         scope.close();
         scope = new HostScope(host);
@@ -138,6 +150,29 @@ public final class OrderingNode implements NodeMachine {
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
             role.step();
         }
+    }
+
+    /** The node stays up, because the members' recovery needs its nonce, and executors need its branch as evidence. */
+    private void onFork(List<Block> rivals, VoteCertificate finalization) {
+        if (role instanceof OrdererRole.Forked) {
+            return;
+        }
+        role.stop();
+        role = new OrdererRole.Forked(role, tree.chain().head().height());
+        // The rival finalization is written already, and must halt the node after a loss of power too.
+        disk.sync(new Writes(), () -> {});
+        host.monitor().count("alarm.fork", 1);
+        host.monitor()
+                .warn(
+                        "Ordering has forked: view " + finalization.view()
+                                + " finalized a block that is not on this orderer's chain. It votes no more in this epoch. Tell all members.");
+        ForkEvidence.of(tree.chain(), rivals, finalization)
+                .map(verifier::evidence)
+                .ifPresent(verdict -> {
+                    if (verdict instanceof Verified<Evidence> verified) {
+                        evidenceStore.keep(verified);
+                    }
+                });
     }
 
     /** Brings the lasting parts into the identity's epoch, from any earlier one, and builds the rest. */

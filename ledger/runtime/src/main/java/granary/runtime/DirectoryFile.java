@@ -24,7 +24,7 @@ public final class DirectoryFile {
     /** Returns the known directory with whatever is newer in the file, or throws a {@link SetupException}. */
     public static Directory read(Path file, Directory known) {
         try (InputStream in = Files.newInputStream(file)) {
-            return known.with(Directory.decode(in.readNBytes(MAX_BYTES)));
+            return known.with(Directory.decode(in.readNBytes(MAX_BYTES)).asOf(System.currentTimeMillis()));
         } catch (IOException e) {
             throw SetupException.unreadable(file, e);
         } catch (MalformedException e) {

@@ -4,6 +4,7 @@ import granary.execution.chain.LogState.Standing;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.follow.serve.RecentBlocks;
@@ -267,6 +268,12 @@ final class BlockLog implements ServedChain {
                         unsynced.put(LogTable.FINALIZATIONS.key(height), finalization.encode()));
         unsynced.append(run.removal());
         linkDownTo(run.blocks().getFirst().header());
+    }
+
+    /** Stores the finalization of a block that came without its own. */
+    void addFinalization(Verified<BlockHeader> block, VoteCertificate finalization) {
+        unsynced.put(LogTable.FINALIZATIONS.key(block.value().height()), finalization.encode());
+        changed = true;
     }
 
     /** The disk holds the gap's blocks from this one up. */

@@ -61,6 +61,7 @@ public final class EchoedChain {
     private final TimeCheck timeCheck;
 
     private final LogBackfill backfill;
+    private final TipFinalization tipFinalization;
     private final ForkDetector forks;
     private final LogServer server;
     private final LogStatus status;
@@ -111,6 +112,7 @@ public final class EchoedChain {
         timeCheck = new TimeCheck(host.clock());
         relay = new PeerRelay(peers, executors.faults(), tally, follower);
         backfill = new LogBackfill(identity, host, disk, log);
+        tipFinalization = new TipFinalization(identity, host, log);
         forks = new ForkDetector(identity.verifier(), host, evidenceStore, log);
         recovery = new RecoveryRounds(identity, host, disk, log, this::highestConfirmed);
         echoes = new EchoSender(identity, host, log, recovery);
@@ -136,6 +138,7 @@ public final class EchoedChain {
         echoes = new EchoSender(next, host, log, recovery);
         status.require(executors.liveQuorum());
         backfill.enter(next);
+        tipFinalization.enter(next);
         forks.enter(next.verifier());
         follower.enter(next.verifier());
         onSealed(opening);
@@ -241,12 +244,17 @@ public final class EchoedChain {
         }
         if (sender instanceof Guest && message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
             backfill.receive(sender, segment);
+            tipFinalization.receive(sender, segment.finalization());
         } else if (!(sender instanceof NodeId node) || node.layer() == Layer.STORAGE) {
             host.monitor().unexpected(sender);
         } else if (message instanceof ChainMessage.Ancestors(ChainSegment segment)) {
             backfill.receive(node, segment);
+            tipFinalization.receive(node, segment.finalization());
             forks.receive(node, segment);
         } else {
+            if (message instanceof ChainMessage.Tip tip) {
+                forks.onTip(node, tip);
+            }
             follower.receive(node, message);
         }
     }
@@ -266,6 +274,7 @@ public final class EchoedChain {
         }
         echoes.repeat();
         outgrown |= log.top().epoch() < opening.epoch() && ++ticksWithoutBlock > MAX_TICKS_BELOW_OPENING;
+        tipFinalization.tick();
         forks.tick();
         for (NodeId peer : tally.peers()) {
             tally.conflictOfLatest(peer, log::digest).ifPresent(height -> forks.onConflictingEcho(peer, height));

@@ -11,6 +11,7 @@ import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.serve.FinalBlocks;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.AncestorsRequest;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
@@ -20,7 +21,10 @@ import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,7 +47,7 @@ final class ForkDetector {
     /** The height that each peer was asked about, until it answers. */
     private final Map<NodeId, Long> asked = new HashMap<>();
 
-    private final Set<NodeId> askedThisTick = new HashSet<>();
+    private final Set<NodeId> heardThisTick = new HashSet<>();
 
     /** The tip from before the log's last restart, until the log has its own block of that height. */
     private @Nullable ChainSegment left;
@@ -70,7 +74,7 @@ final class ForkDetector {
 
     /** An echo proves nothing, so the peer is asked for the block and its finalization. */
     void onConflictingEcho(NodeId peer, long height) {
-        if (isNews(height) && askedThisTick.add(peer)) {
+        if (isNews(height) && heardThisTick.add(peer)) {
             asked.put(peer, height);
             host.network().send(peer, new AncestorsRequest(height, height));
         }
@@ -88,12 +92,31 @@ final class ForkDetector {
         }
     }
 
+    /** A branch that is no higher than the log never comes as its next block, and shows only in the tips that orderers name. */
+    void onTip(NodeId orderer, ChainMessage.Tip tip) {
+        BlockHeader header = tip.header();
+        VoteCertificate finalization = tip.finalization();
+        if (finalization == null
+                || header.votingEpoch() != verifier.epoch().number()
+                || !heardThisTick.add(orderer)
+                || newConflict(header).isEmpty()) {
+            return;
+        }
+        OrderingVerifier ordering = verifier.ordering();
+        host.workers().run(() -> ordering.branch(new Branch(List.of(header), finalization)), verdict -> {
+            switch (verdict) {
+                case Verified<Branch> verified -> compare(header, Optional.of(verified.value()));
+                case Rejected<Branch>(Fault fault) -> host.monitor().blame(orderer, fault);
+            }
+        });
+    }
+
     void beforeRestart() {
         log.proof(log.head().height()).ifPresent(tip -> left = tip);
     }
 
     void tick() {
-        askedThisTick.clear();
+        heardThisTick.clear();
         if (left != null && log.proof(left.last().height()).isPresent()) {
             compare(left);
             left = null;
@@ -102,20 +125,28 @@ final class ForkDetector {
 
     /** Compares the first block of a verified segment with the log. */
     void compare(ChainSegment other) {
-        BlockHeader first = other.blocks().getFirst().header();
-        long height = Math.min(first.height(), log.top().height());
-        if (height < first.height() - 1 || !isNews(height) || verifier.isGivenUp(first)) {
-            return;
+        compare(other.blocks().getFirst().header(), Branch.of(other));
+    }
+
+    private void compare(BlockHeader other, Optional<Branch> proof) {
+        newConflict(other).ifPresent(height -> {
+            if (height > forkHeight) {
+                raiseAlarm(height);
+            }
+            proof.ifPresent(theirs -> log.proof(height).flatMap(Branch::of).ifPresent(ours -> keep(ours, theirs)));
+        });
+    }
+
+    /** Returns the height of the log's block that this one excludes, unless that would tell nothing new. */
+    private OptionalLong newConflict(BlockHeader other) {
+        long height = Math.min(other.height(), log.top().height());
+        if (height < other.height() - 1 || !isNews(height) || verifier.isGivenUp(other)) {
+            return OptionalLong.empty();
         }
         Hash own = log.digest(height);
-        if (own == null || own.equals(height == first.height() ? first.digest() : first.parent())) {
-            return;
-        }
-        if (height > forkHeight) {
-            raiseAlarm(height);
-        }
-        Branch.of(other)
-                .ifPresent(theirs -> log.proof(height).flatMap(Branch::of).ifPresent(ours -> keep(ours, theirs)));
+        return own == null || own.equals(height == other.height() ? other.digest() : other.parent())
+                ? OptionalLong.empty()
+                : OptionalLong.of(height);
     }
 
     private static boolean isSmall(ChainSegment segment) {

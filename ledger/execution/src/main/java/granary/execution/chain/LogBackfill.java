@@ -71,7 +71,7 @@ final class LogBackfill {
     }
 
     /** Spreads the executors evenly among the orderers. */
-    private static List<Peer> sourcesOf(NodeIdentity identity) {
+    static List<Peer> sourcesOf(NodeIdentity identity) {
         List<Peer> executors = withLeavers(identity, Layer.EXECUTION);
         var sources = new ArrayList<>(withLeavers(identity, Layer.ORDERING));
         int all = sources.size() + executors.size();

@@ -2,8 +2,10 @@ package granary.execution.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.chain.VoteCertificate;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Layer;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.ExecutionMessage.Echoed;
 import granary.protocol.message.NodeStatus;
@@ -59,6 +61,23 @@ class ForkTest {
             assertThat(node.monitor().blames()).isEmpty();
             assertThat(client.evidenceOf(node)).hasAtLeastOneElementOfType(Evidence.Fork.class);
         });
+    }
+
+    @Test
+    void aBranchThatStaysBelowTheLogsRaisesTheAlarmAndLeavesEvidence() {
+        VoteCertificate finalization = rival.add(spendAgain).segment().finalization();
+        layer.order(spend);
+        layer.setOrdering(true);
+        world.runFor(2000);
+
+        world.links()
+                .rewrite(sent -> sent.message() instanceof ChainMessage.Tip tip
+                        ? new ChainMessage.Tip(tip.nonce(), rival.tip(), finalization, null)
+                        : sent.message());
+        world.runFor(5000);
+
+        assertThat(winner.monitor().metric("alarm.fork")).isPositive();
+        assertThat(client.evidenceOf(winner)).hasAtLeastOneElementOfType(Evidence.Fork.class);
     }
 
     @Test

@@ -2,13 +2,16 @@ package granary.ordering.chain;
 
 import static java.util.Objects.requireNonNull;
 
+import granary.protocol.chain.Block;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.message.OrderingMessage.CertificatesRequest;
 import granary.protocol.message.OrderingMessage.Proposed;
 import granary.protocol.port.Disk;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ public final class BlockTree {
     private final PendingBlocks pending;
     private final CertificateStore certificates;
     private final AncestorWalk ancestors;
+    private BiConsumer<List<Block>, VoteCertificate> forked = (_, _) -> {};
 
     private BlockTree(Disk disk, Epoch epoch) {
         certificates = new CertificateStore(disk, epoch);
@@ -109,24 +113,41 @@ public final class BlockTree {
         chain.fillFrom(pending, resume);
     }
 
+    /** Tells the listener of each finalization of another branch, with those of its blocks that are at hand. */
+    public void ifForked(BiConsumer<List<Block>, VoteCertificate> listener) {
+        forked = listener;
+    }
+
+    /** Adds consecutive final blocks above the head. Returns false if they are of another branch. */
+    public boolean extend(List<Block> blocks, VoteCertificate finalization) {
+        if (blocks.isEmpty() || !chain.mayLeadTo(blocks.getFirst().header())) {
+            forked.accept(blocks, finalization);
+            return false;
+        }
+        chain.extend(blocks, finalization);
+        return true;
+    }
+
     private void extendChain() {
         while (certificates.finalizedView() > chain.head().view()) {
             VoteCertificate finalization =
                     certificates.firstFinalizationAfter(chain.head().view());
-            switch (ancestors.downFrom(finalization.view(), finalization.vote().block())) {
-                case Ancestry.Known _ ->
-                    chain.extend(
-                            pending.downFrom(
-                                    finalization.view(),
-                                    finalization.vote().block(),
-                                    header -> header.view() > chain.head().view(),
-                                    FinalizedChain.MAX_COMMIT_BYTES),
-                            finalization);
-                case Ancestry.Missing _ -> {
-                    return;
-                }
-                case Ancestry.Impossible _ ->
-                    throw new IllegalStateException("view " + finalization.view() + " finalized a block off the chain");
+            Hash top = finalization.vote().block();
+            Ancestry ancestry = ancestors.downFrom(finalization.view(), top);
+            if (ancestry instanceof Ancestry.Missing) {
+                return;
+            }
+            List<Block> blocks = pending.downFrom(
+                    finalization.view(),
+                    top,
+                    header -> header.view() > chain.head().view(),
+                    FinalizedChain.MAX_COMMIT_BYTES);
+            if (ancestry instanceof Ancestry.Impossible) {
+                forked.accept(blocks, finalization);
+                return;
+            }
+            if (!extend(blocks, finalization)) {
+                return;
             }
         }
     }

@@ -65,15 +65,21 @@ public final class ChainScrubber {
 
     /** Runs as a task. It gets no further at a gap, where the pass waits for the blocks. */
     private Checked checkSlice(FinalBlocks stored, long fromHeight, long topHeight) {
+        // The gaps are read first, since the write that closes one also replaces the last block of a branch that lost.
+        boolean belowGap = OrderingTable.GAPS.all(disk, FinalizedChain.Gap::read).stream()
+                .anyMatch(gap -> gap.throughHeight() >= fromHeight);
         Optional<ChainSegment> slice = stored.segmentFrom(fromHeight);
         if (slice.isEmpty()) {
             return new Checked(fromHeight - 1, AbsentBlocks.from(disk, fromHeight, topHeight));
         }
 
-        if (!holds(stored, slice.get()) && !stopped) {
-            throw new UnreadableDataException("the blocks from height " + fromHeight + " do not verify as finalized");
+        if (holds(stored, slice.get())) {
+            return new Checked(slice.get().last().height(), Optional.empty());
         }
-        return new Checked(slice.get().last().height(), Optional.empty());
+        if (belowGap || stopped) {
+            return new Checked(fromHeight - 1, Optional.empty());
+        }
+        throw new UnreadableDataException("the blocks from height " + fromHeight + " do not verify as finalized");
     }
 
     private void onAbsent(FinalizedChain.Gap absent) {

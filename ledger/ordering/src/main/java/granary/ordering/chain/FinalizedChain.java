@@ -154,12 +154,14 @@ public final class FinalizedChain implements ServedChain {
 
     @Override
     public FinalBlocks storedOn(Disk read) {
-        return new StoredFinalBlocks(read);
+        return new StoredFinalBlocks(read, epoch);
     }
 
     /** Returns the final block of that height if this node has it, even if it is not written yet. */
     public @Nullable Block block(long height) {
-        return unwritten.containsKey(height) ? unwritten.get(height) : onDisk().block(height);
+        return unwritten.containsKey(height)
+                ? unwritten.get(height)
+                : OrderingTable.FINAL_BLOCKS.get(disk, height, Block::read);
     }
 
     /** The highest head that {@link #onDisk} is sure to show. */
@@ -237,8 +239,13 @@ public final class FinalizedChain implements ServedChain {
         unwritten.keySet().removeIf(height -> height > keptHeight);
     }
 
+    /** Whether the block can be a descendant of the head, as far as the two headers show. */
+    boolean mayLeadTo(BlockHeader block) {
+        return block.height() > head.height() + 1 ? block.parentView() > head.view() : block.follows(head);
+    }
+
     /** Adds consecutive blocks above the head, the last of which the finalization names. */
-    public void extend(List<Block> blocks, VoteCertificate finalization) {
+    void extend(List<Block> blocks, VoteCertificate finalization) {
         var writes = new Writes();
         Block first = blocks.getFirst();
         if (first.height() > head.height() + 1) {
@@ -278,18 +285,16 @@ public final class FinalizedChain implements ServedChain {
         var writes = new Writes();
         // The finalization is kept so that this stretch can be served without a bridge all the way to the head.
         long finalizedHeight = segment.finalized().height();
-        if (finalizedHeight < head.height() && (finalizedHeight <= gap.throughHeight() || holds(segment.finalized()))) {
+        List<Block> missing = segment.blocks().stream()
+                .filter(block -> gap.mayHold(block.header()))
+                .toList();
+        if (finalizedHeight < head.height()
+                && (missing.getLast().header().equals(segment.finalized()) || holds(segment.finalized()))) {
             writes.put(
                     OrderingTable.FINALIZATIONS.key(finalizedHeight),
                     segment.finalization().encode());
         }
-        fill(
-                gap,
-                segment.blocks().stream()
-                        .filter(block -> gap.mayHold(block.header()))
-                        .toList(),
-                writes,
-                written);
+        fill(gap, missing, writes, written);
     }
 
     /** Whether the disk had salvaged blocks when the node started. */
@@ -322,13 +327,16 @@ public final class FinalizedChain implements ServedChain {
             }
             List<Block> blocks =
                     atHand.downFrom(gap.above().parentView(), gap.above().parent(), gap::mayHold, MAX_COMMIT_BYTES);
+            if (blocks.isEmpty() || !gap.above().follows(blocks.getLast().header())) {
+                continue;
+            }
             if (blocks.stream().mapToInt(Block::bytes).sum() >= MAX_COMMIT_BYTES) {
                 awaitsLargeFill = true;
                 fill(gap, blocks, new Writes(), () -> {
                     awaitsLargeFill = false;
                     resume.run();
                 });
-            } else if (!blocks.isEmpty()) {
+            } else {
                 fill(gap, blocks, new Writes(), () -> {});
             }
         }
@@ -382,17 +390,33 @@ public final class FinalizedChain implements ServedChain {
         if (below == null || lowest.follows(below.header())) {
             return;
         }
-        long height = below.height();
-        unwritten.remove(height);
-        writes.delete(OrderingTable.FINAL_BLOCKS.key(height)).delete(OrderingTable.FINALIZATIONS.key(height));
-        long fromHeight = height;
-        if (FileCatalogue.FILED.has(disk, fileOf(height))) {
-            FileCatalogue.FILED.remove(writes, fileOf(height));
-            fromHeight = firstInFileOf(height);
-        }
+        long fromHeight;
+        int bytes = 0;
+        do {
+            fromHeight = drop(below.height(), writes);
+            bytes += below.bytes();
+            below = block(fromHeight - 1);
+        } while (below != null && bytes < FinalBlocks.MAX_SEGMENT_BYTES && cannotPrecede(below.header(), lowest));
         Map.Entry<Long, Gap> lower = gaps.lowerEntry(fromHeight);
         boolean adjoins = lower != null && lower.getValue().above().height() >= fromHeight;
         openOverOthers(new Gap(adjoins ? lower.getKey() : fromHeight, lowest), writes);
+    }
+
+    private boolean cannotPrecede(BlockHeader block, BlockHeader later) {
+        return block.view() > later.parentView()
+                || block.timeMillis() >= later.timeMillis()
+                || StoredFinalBlocks.isRuledOut(block, epoch);
+    }
+
+    /** Returns the lowest height that goes with this one. */
+    private long drop(long height, Writes writes) {
+        unwritten.remove(height);
+        writes.delete(OrderingTable.FINAL_BLOCKS.key(height)).delete(OrderingTable.FINALIZATIONS.key(height));
+        if (!FileCatalogue.FILED.has(disk, fileOf(height))) {
+            return height;
+        }
+        FileCatalogue.FILED.remove(writes, fileOf(height));
+        return firstInFileOf(height);
     }
 
     /** A file in which any block has lost is given up whole. */

@@ -1,17 +1,31 @@
 package granary.ordering.chain;
 
 import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.follow.serve.FinalBlocks;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Disk;
+import granary.protocol.verify.CharteredEpoch;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** The final blocks that an orderer has written to disk. A task may read them. */
-record StoredFinalBlocks(Disk disk) implements FinalBlocks {
+/** The final blocks that an orderer has written to disk. A task may read them. Those that a handover has ruled out read as absent. */
+record StoredFinalBlocks(Disk disk, Epoch epoch) implements FinalBlocks {
+    /** Such blocks may lie below a gap, until that has moved down to them. */
+    static boolean isRuledOut(BlockHeader block, Epoch epoch) {
+        if (block.votingEpoch() >= epoch.number()) {
+            return false;
+        }
+        return block.isOpening()
+                ? !block.equals(CharteredEpoch.openingOf(epoch.at(block.epoch())))
+                : !epoch.isWithin(block.epoch(), block.height(), block.timeMillis());
+    }
+
     @Override
     public @Nullable Block block(long height) {
-        return OrderingTable.FINAL_BLOCKS.get(disk, height, Block::read);
+        Block block = OrderingTable.FINAL_BLOCKS.get(disk, height, Block::read);
+        return block == null || isRuledOut(block.header(), epoch) ? null : block;
     }
 
     @Override

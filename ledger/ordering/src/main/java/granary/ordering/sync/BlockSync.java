@@ -42,6 +42,7 @@ public final class BlockSync {
 
     private final Verifier verifier;
     private final Host host;
+    private final BlockTree tree;
     private final FinalizedChain chain;
     private final CertificateStore certificates;
     private final BackfillClient backfill;
@@ -68,6 +69,7 @@ public final class BlockSync {
         verifier = identity.verifier();
         logs = new LogFetcher(identity, host, timer);
         this.host = host;
+        this.tree = tree;
         chain = tree.chain();
         certificates = tree.certificates();
         this.backfill = backfill;
@@ -197,7 +199,7 @@ public final class BlockSync {
         }
         if (raisesHead(segment)) {
             long headHeight = chain.head().height();
-            chain.extend(
+            var _ = tree.extend(
                     segment.blocks().stream()
                             .filter(block -> block.height() > headHeight)
                             .toList(),

@@ -47,6 +47,25 @@ class ChangingOrderersTest {
     }
 
     @Test
+    void aNewcomerWithARecentGapAsksForNothingThatOnlyVotersMay() {
+        world.runFor(5000);
+        world.links().drop(envelope -> envelope.carries(Ancestors.class));
+        world.links()
+                .rewrite(envelope -> envelope.carries(OrderingMessage.HistoryRequest.class)
+                        ? new OrderingMessage.HistoryRequest(boundary.tip().height(), Long.MAX_VALUE)
+                        : envelope.message());
+
+        SimNode newcomer = boundary.replacing(3).begin().newcomers().getFirst();
+        world.runFor(2000);
+
+        assertThat(newcomer.height()).isPositive();
+        assertThat(newcomer.isReady()).isFalse();
+        assertThat(boundary.orderers())
+                .allSatisfy(orderer ->
+                        assertThat(orderer.monitor().counts().keySet()).noneMatch(name -> name.contains("unexpected")));
+    }
+
+    @Test
     void aDeadOrdererIsExpelledAndItsSeatIsFilledLater() {
         boundary.orderer(3).crash();
 

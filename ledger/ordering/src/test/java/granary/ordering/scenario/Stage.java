@@ -44,7 +44,8 @@ final class Stage {
     final BlockHeader first = BlockHeader.first(world.genesis());
     final SimNode node;
 
-    private final OrderingCheckers checkers = OrderingCheckers.strict(world);
+    final OrderingCheckers checkers = OrderingCheckers.strict(world);
+
     private final List<NodeId> leaders = world.genesis().leadersOfLap(0);
     private final List<ScriptedMachine> puppets = new ArrayList<>();
     private final Map<BlockHeader, Reservations> closingLevels = new HashMap<>();

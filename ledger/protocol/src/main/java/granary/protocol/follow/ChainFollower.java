@@ -256,7 +256,9 @@ public final class ChainFollower {
     private void deliver(NodeId orderer, Verified<ChainSegment> verified) {
         moveTo(verified.value().last());
         boolean stale = isStale();
-        if (stale && isTooShort(verified.value())) {
+        // Nothing that ends in a bridge is echoed or sealed, so a source that always adds one is as bad as a silent
+        // one.
+        if ((stale || !verified.value().bridge().isEmpty()) && isTooShort(verified.value())) {
             sources.drop(orderer);
         } else if (orderer.layer() == sources.layer()) {
             sources.prefer(orderer, pace.sources);

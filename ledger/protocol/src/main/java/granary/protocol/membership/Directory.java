@@ -162,7 +162,7 @@ public final class Directory {
         if (amendment != null && precedence.compare(other.charter(), amendment.charter()) <= 0) {
             return this;
         }
-        verifier.charters().refusal(other, Long.MIN_VALUE).ifPresent(refusal -> {
+        verifier.charters().refusal(other, other.charter().deadlineMillis()).ifPresent(refusal -> {
             throw new MalformedException("the amendment is refused as " + refusal);
         });
         return new Directory(verifier, other, addresses);

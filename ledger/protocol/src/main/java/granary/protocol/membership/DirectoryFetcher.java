@@ -106,7 +106,8 @@ final class DirectoryFetcher {
         Directory before = newest.get();
         settledUntilMillis.values().removeIf(until -> until <= nowMillis);
         var seen = new HashSet<PublicKey>();
-        List<SignedAddress> news = page.contents().addresses().stream()
+        DirectoryContents contents = page.contents().asOf(host.clock().wallMillis());
+        List<SignedAddress> news = contents.addresses().stream()
                 .filter(address -> seen.add(address.key())
                         && before.signedAddressOf(address.key())
                                 .filter(old -> old.serial() >= address.serial())
@@ -116,7 +117,7 @@ final class DirectoryFetcher {
                 .filter(address -> before.signedAddressOf(address.key()).isEmpty()
                         || !settledUntilMillis.containsKey(address.key()))
                 .toList();
-        Directory merged = merge(sender, before, page.contents(), due);
+        Directory merged = merge(sender, before, contents, due);
         if (merged == null) {
             pausedUntilMillis.put(SharedRate.payerOf(sender), nowMillis + FORGER_PAUSE_MILLIS);
             return;
@@ -126,7 +127,7 @@ final class DirectoryFetcher {
                 .forEach(address -> settledUntilMillis.put(address.key(), nowMillis + MOVE_GAP_MILLIS));
         if (merged.epoch().number() > before.epoch().number()) {
             pausedUntilMillis.remove(SharedRate.payerOf(sender));
-        } else if (due.size() == news.size() && page.contents().handovers().isEmpty()) {
+        } else if (due.size() == news.size() && contents.handovers().isEmpty() && contents.equals(page.contents())) {
             exhausted.put(sender, page.directory());
         }
         learnt.accept(merged);

@@ -38,13 +38,13 @@ public final class DiskMembership {
     }
 
     /** Returns the directory, with whatever the disk knows beyond it. */
-    static Directory merged(Directory directory, Disk disk) {
+    static Directory merged(Directory directory, Disk disk, long nowMillis) {
         byte[] stored = disk.get(DIRECTORY_KEY);
         return stored == null
                 ? directory
                 : UnreadableDataException.unlessMalformed(
                         "the disk's handovers do not fit the directory",
-                        () -> directory.with(Directory.decode(stored)));
+                        () -> directory.with(Directory.decode(stored).asOf(nowMillis)));
     }
 
     /** It needs no sync, since a disk never keeps a later write of the layer and loses this one. */

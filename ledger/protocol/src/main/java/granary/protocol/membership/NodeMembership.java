@@ -80,7 +80,13 @@ public final class NodeMembership extends MembershipMachine {
             Disk disk,
             DirectoryHost store,
             BiFunction<NodeIdentity, Host, NodeMachine> factory) {
-        this(node, host, disk, store, DiskMembership.merged(store.found(), disk), factory);
+        this(
+                node,
+                host,
+                disk,
+                store,
+                DiskMembership.merged(store.found(), disk, host.clock().wallMillis()),
+                factory);
     }
 
     private NodeMembership(
@@ -184,7 +190,6 @@ public final class NodeMembership extends MembershipMachine {
     void enterInner(Epoch epoch) {
         identity = as(identity, directory().verifier().at(epoch.number()));
         assembly = new HandoverAssembly(identity.verifier(), host.monitor());
-        amendments.clear();
         ready = null;
         ownEcho = null;
         complete = false;
@@ -202,6 +207,7 @@ public final class NodeMembership extends MembershipMachine {
 
     @Override
     void onDirectory() {
+        learn(amendments.catchUpWith(newest()));
         // Directories drop a newcomer's address when its amendment is overtaken, and that amendment may still be
         // enacted.
         ownAddress.ifPresent(address -> learn(newest().with(address)));

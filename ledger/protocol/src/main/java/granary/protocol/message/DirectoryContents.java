@@ -2,6 +2,7 @@ package granary.protocol.message;
 
 import granary.protocol.chain.Handover;
 import granary.protocol.charter.Amendment;
+import granary.protocol.charter.Horizon;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
@@ -23,6 +24,18 @@ public record DirectoryContents(
                 in.each(in.i32(), Handover::read),
                 in.flag() ? Amendment.read(in) : null,
                 in.each(in.u16(), SignedAddress::read));
+    }
+
+    /** Leaves out whatever lies beyond the {@link Horizon}. */
+    public DirectoryContents asOf(long nowMillis) {
+        return new DirectoryContents(
+                handovers,
+                amendment != null && Horizon.includes(amendment.charter().deadlineMillis(), nowMillis)
+                        ? amendment
+                        : null,
+                addresses.stream()
+                        .filter(address -> Horizon.includes(address.serial(), nowMillis))
+                        .toList());
     }
 
     /** Returns as much of the beginning as fits. Each part can be checked without those after it. */

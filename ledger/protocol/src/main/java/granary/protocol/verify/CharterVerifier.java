@@ -10,6 +10,7 @@ import granary.protocol.charter.Amendment;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.AmendmentRefusal.Reason;
 import granary.protocol.charter.Charter;
+import granary.protocol.charter.Horizon;
 import granary.protocol.charter.Ready;
 import granary.protocol.charter.ReadySignatures;
 import granary.protocol.charter.TermsCheck;
@@ -53,6 +54,7 @@ public final class CharterVerifier {
     /** Makes every check that a signer or a node makes, and returns the first reason that applies. */
     public Optional<AmendmentRefusal> refusal(Amendment amendment, long chainMillis) {
         return refusalOfOrigin(amendment, chainMillis)
+                .or(() -> refusalOfDeadline(amendment.charter(), chainMillis))
                 .or(() -> TermsCheck.refusal(epoch, amendment.terms()))
                 .or(() -> refusalOfCount(amendment));
     }
@@ -201,6 +203,15 @@ public final class CharterVerifier {
             }
         }
         return Optional.empty();
+    }
+
+    /** This is no rule for handovers, since earlier releases may have enacted such a charter. */
+    private static Optional<AmendmentRefusal> refusalOfDeadline(Charter charter, long nowMillis) {
+        return Horizon.includes(charter.deadlineMillis(), nowMillis)
+                ? Optional.empty()
+                : Reason.BAD_PARAMETERS.because(
+                        "its deadline is over %d days away, so no later charter could overtake it"
+                                .formatted(Horizon.LIFETIME_DAYS));
     }
 
     private Optional<AmendmentRefusal> refusalOfCount(Amendment amendment) {

@@ -78,8 +78,21 @@ public final class OrderingVerifier {
     public Verdict<ChainSegment> segmentEndingOn(Hash knownFinal, ChainSegment segment) {
         return segment.last().digest().equals(knownFinal)
                         && isLinked(segment.blocks().stream().map(Block::header).toList())
-                ? withFinalization(segment)
+                ? withFinalization(withNearestProof(segment))
                 : new Rejected<>(Fault.BROKEN_CHAIN);
+    }
+
+    /** Receivers take a bridge to mean that the last block has no finalization of its own, so a needless one is removed. */
+    private ChainSegment withNearestProof(ChainSegment segment) {
+        BlockHeader last = segment.last();
+        if (segment.finalized().equals(last)) {
+            return new ChainSegment(segment.blocks(), List.of(), segment.finalization());
+        }
+        return epoch.ofHeight(last.height()) instanceof CharteredEpoch opened
+                        && opened.handover().header().equals(last)
+                ? new ChainSegment(
+                        segment.blocks(), List.of(), opened.handover().finalization())
+                : segment;
     }
 
     /** Checks that the headers, lowest first, lead up to one that the caller knows to be final. */

@@ -25,6 +25,7 @@ import granary.protocol.port.Membership;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.EpochRig.Recorder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -348,6 +349,73 @@ class MembershipTest {
 
         assertThat(world.reaches(() -> knownPort.getAsInt() == 2, 8000)).isFalse();
         world.runUntil(() -> knownPort.getAsInt() == 2, 4000);
+    }
+
+    @Test
+    void aCharterThatNoneCouldOvertakeIsRefusedAndTheFarthestThatIsTakenCanBeOvertaken() {
+        SimAmendment endless = rig.replacing(List.of(SEAT)).lapsingAfter(Long.MAX_VALUE - world.wallMillis());
+        assertThat(answersTo(endless, 0, endless.signed())).containsOnly(Optional.of(Reason.BAD_PARAMETERS));
+
+        for (int member = 0; member < 2; member++) {
+            SimAmendment farthest = rig.replacing(List.of(SEAT))
+                    .lapsingAfter(Duration.ofDays(367).toMillis());
+            assertThat(answersTo(farthest, member, farthest.signed())).containsOnly(Optional.empty());
+        }
+    }
+
+    @Test
+    void aDeadlineOrASerialNumberThatNoneCouldOvertakeIsNotTakenFromAPeer() {
+        SimAmendment endless = rig.replacing(List.of()).lapsingAfter(Long.MAX_VALUE - world.wallMillis());
+        stayer.markFaulty();
+        stayer.replaceDirectory(stayer.roster()
+                .directory()
+                .with(endless.signed())
+                .with(SignedAddress.sign(world.genesis(), stayer.identity().signer(), Long.MAX_VALUE, "thief", 1)));
+        stayer.start();
+
+        world.runFor(3000);
+
+        assertThat(world.node(SEAT).roster().directory().isEmpty()).isTrue();
+    }
+
+    @Test
+    void aHandoverHoldsHoweverFarItsChartersDeadlineWas() {
+        SimAmendment endless = rig.replacing(List.of()).lapsingAfter(Long.MAX_VALUE - world.wallMillis());
+
+        assertThat(world.verifier()
+                        .after(List.of(rig.handover(endless.signed())))
+                        .holds())
+                .isTrue();
+    }
+
+    @Test
+    void anAmendmentWaitsAtANodeThatHasNotHeardOfItsEpochYet() {
+        SimNetwork.Rule unheard = world.links()
+                .drop(sent -> sent.to().equals(stayer) && sent.carries(MembershipMessage.DirectoryPage.class));
+        rig.announce(rig.handover(rig.replacing(List.of()).signed()), SEAT);
+        world.runFor(1000);
+        SimAmendment next = rig.replacing(List.of(SEAT));
+        next.submit(0, next.signed());
+        world.runFor(200);
+        assertThat(stayer.epoch().number()).isZero();
+
+        unheard.lift();
+        world.runUntil(() -> next.answers().size() == 12);
+
+        assertThat(next.charter().epoch()).isEqualTo(2);
+        assertThat(next.answers()).containsOnly(Optional.empty());
+    }
+
+    @Test
+    void aMembersCopiesAddUpWhateverElseItSubmitsBetweenThem() {
+        SimAmendment amendment = rig.replacing(List.of());
+        SimAmendment other = rig.replacing(List.of(SEAT));
+
+        answersTo(amendment, 0, amendment.signedBy(0, 1));
+        answersTo(other, 0, other.signedBy(0));
+        answersTo(amendment, 0, amendment.signedBy(2));
+
+        assertThat(answersTo(amendment, 3, amendment.signedBy(3))).containsOnly(Optional.empty());
     }
 
     private void move(int port) {

@@ -4,15 +4,30 @@ import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
+import granary.protocol.chain.Handover;
+import granary.protocol.chain.OpeningEcho;
+import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
+import granary.protocol.chain.VoteCertificate;
+import granary.protocol.charter.Amendment;
+import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.Ready;
+import granary.protocol.charter.ReadySignatures;
+import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.message.ChainMessage;
+import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ClientMessage;
+import granary.protocol.message.DirectoryContents;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.MembershipMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage;
@@ -23,6 +38,8 @@ import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.recovery.Stop;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Displacement;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.transaction.Transaction;
@@ -32,6 +49,7 @@ import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.CheckedClient;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.Workload;
 import java.util.ArrayList;
@@ -40,6 +58,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** True values for mutations to start from, out of one short run in which a node of each layer recovers from a wipe. */
 final class Recording implements Observer {
@@ -70,7 +89,10 @@ final class Recording implements Observer {
         evidence = new Evidence.ConflictingVotes(
                 traitor.signed(Vote.toNullify(1)),
                 traitor.signed(Vote.toFinalize(1, verifier.genesis().network())));
+        readEverything();
         addWhatTheRunLacks();
+        addRarerKinds(saved);
+        addChangeOfEpoch();
     }
 
     @Override
@@ -80,6 +102,95 @@ final class Recording implements Observer {
         if (count <= EACH_KIND || Integer.bitCount(count) == 1) {
             messages.add(message);
         }
+    }
+
+    private void readEverything() {
+        ledger.save(ledger.note(0, ledger.world().keys().memberSigner(0), 1));
+        CheckedClient client = ledger.clientOf(0);
+        long timeout = Simulation.TIMEOUT_MILLIS;
+        client.feed(0, 0, 0, timeout, _ -> {});
+        client.statement(0, 0, ledger.world().wallMillis(), timeout, _ -> {});
+        client.keyLog(new RecordKey.OfKeyLog(0, KeyLog.REQUESTS), 0, 0, timeout, _ -> {});
+        client.account(0, timeout, _ -> {});
+        ledger.world().runFor(3000);
+    }
+
+    private <M extends Message> M last(Class<M> kind) {
+        return messages.reversed().stream()
+                .filter(kind::isInstance)
+                .map(kind::cast)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void addRarerKinds(Answer.Saved saved) {
+        Block block = ledger.checkers().chain().block(saved.height());
+        ClientMessage.Outcomes outcomes = last(ClientMessage.Outcomes.class);
+        Vote notarize = Vote.toNotarize(block.header().view(), block.digest());
+        messages.addAll(List.of(
+                new StorageMessage.LaneSuspended(),
+                new StorageMessage.LaneShared(3),
+                new StorageMessage.StripeRequest(1, List.of(last(StorageMessage.PieceRequest.class))),
+                new StorageMessage.StripePieces(
+                        1,
+                        new TreeMap<>(Map.of(0, last(StorageMessage.Store.class).piece())),
+                        0),
+                new StorageMessage.Repairing(),
+                new StorageMessage.SealRequest(),
+                new StorageMessage.Sealed(outcomes.seal()),
+                new OrderingMessage.EchoRequest(1),
+                new OrderingMessage.Echo(1, 0, 1, false),
+                new ChainMessage.HeadersRequest(1, 3),
+                new ChainMessage.Headers(List.of(block.header())),
+                new ChainMessage.Notarized(
+                        block,
+                        new VoteCertificate(notarize, ledger.world().keys().quorum(Layer.ORDERING, notarize))),
+                new ExecutionMessage.ChunkBusy(1, 10),
+                new ExecutionMessage.ChunkCancel(1),
+                new ClientMessage.Displaced(ledger.execution()
+                        .getFirst()
+                        .identity()
+                        .signed(new Displacement(ledger.transfer(0, 1, 1).key()))),
+                new ClientMessage.NotIndexed(1),
+                new OperatorMessage.StateRequest(),
+                new OperatorMessage.OwnState(NodeStatus.State.READY),
+                new OperatorMessage.Records(
+                        4, outcomes.seal(), List.of(outcomes.blocks().getFirst().block()))));
+        Stream.of(
+                        new ChunkQuery.Head(),
+                        new ChunkQuery.Page(saved.height(), 0),
+                        new ChunkQuery.Records(1, 3),
+                        new ChunkQuery.Results(1, 3),
+                        new ChunkQuery.Entries(1, 3, 0),
+                        new ChunkQuery.FilePart(1, 0),
+                        new ChunkQuery.Uses(new RecordKey.OfKeyLog(0, KeyLog.REQUESTS), 1))
+                .forEach(query -> messages.add(new ExecutionMessage.ChunkRequest(1, query)));
+    }
+
+    /** Its charter lacks signatures, so that no node enacts it. */
+    private void addChangeOfEpoch() {
+        Amendment amendment = new SimAmendment(ledger.world()).signedBy(0);
+        BlockHeader tip = ledger.checkers().chain().tip();
+        Block opening = Block.openingAfter(tip, tip.timeMillis() + 1, amendment, Reservations.FULL);
+        NodeIdentity node = ledger.execution().getFirst().identity();
+        Signed<Vote> vote = node.signed(Vote.toNotarize(tip.view() + 1, opening.digest()));
+        List<SignedAddress> addresses = List.of(SignedAddress.sign(node.epoch(), node.signer(), 1, "moved", 1));
+        var handover = new Handover(opening, Handover.standInFor(opening.header()), CommitteeSignatures.NONE);
+        messages.addAll(List.of(
+                new OrderingMessage.OpeningProposal(opening, vote, ReadySignatures.NONE),
+                new OrderingMessage.RepeatedProposal(opening, vote, tip.view()),
+                new MembershipMessage.Notice(
+                        0,
+                        opening.digest(),
+                        true,
+                        List.of(node.signed(Ready.at(amendment.charter().hash(), tip.timeMillis()))),
+                        node.signed(new OpeningEcho(0, opening.digest()))),
+                new MembershipMessage.DirectoryRequest(0, verifier.opening().digest()),
+                new MembershipMessage.DirectoryPage(
+                        opening.digest(), new DirectoryContents(List.of(handover), amendment, addresses)),
+                new MembershipMessage.Amend(1, amendment, addresses),
+                new MembershipMessage.AmendAnswer(
+                        1, new AmendmentRefusal(AmendmentRefusal.Reason.STALE, "it is late"))));
     }
 
     private void addWhatTheRunLacks() {

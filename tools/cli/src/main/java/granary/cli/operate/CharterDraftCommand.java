@@ -9,6 +9,7 @@ import granary.member.charter.MemberChange;
 import granary.member.charter.Newcomer;
 import granary.member.charter.TermsChange;
 import granary.protocol.charter.AmendmentRefusal;
+import granary.protocol.charter.Horizon;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Layer;
@@ -41,8 +42,6 @@ import picocli.CommandLine.Option;
         name = "draft",
         description = "Any member: write an amendment. What no option names stays as it is, and most may be repeated.")
 final class CharterDraftCommand extends BaseCommand implements Callable<Integer> {
-    private static final int MAX_DAYS = 366;
-
     @Option(
             names = "--out",
             required = true,
@@ -140,8 +139,8 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
 
     @Override
     public Integer call() {
-        if (days < 1 || days > MAX_DAYS) {
-            throw new SetupException("--days must be between 1 and " + MAX_DAYS);
+        if (days < 1 || days > Horizon.LIFETIME_DAYS) {
+            throw new SetupException("--days must be between 1 and " + Horizon.LIFETIME_DAYS);
         }
         if (Files.exists(out)) {
             throw new SetupException(out + " exists already, and members may have signed it. Name another --out");

@@ -1,10 +1,13 @@
 package granary.testbed.sim.check;
 
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Vote;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
+import granary.protocol.genesis.Signed;
 import granary.protocol.message.Message;
+import granary.protocol.message.OrderingMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
@@ -46,6 +49,8 @@ final class PastLies implements Observer {
     private final Set<Message> sentAfterReclaim = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<SignedHeader> liarsBatches = new HashSet<>();
     private final Set<Principal> lyingDispersers = new HashSet<>();
+    private final Map<SimProcess, Map<Long, Vote>> firstProposals = new HashMap<>();
+    private final Set<Signed<Vote>> liarsSecondProposals = new HashSet<>();
     private final BadPieces badPieces;
 
     PastLies(Supplier<Verifier> verifier) {
@@ -58,6 +63,8 @@ final class PastLies implements Observer {
             badPieces.learn(store.signedHeader().header());
         } else if (message instanceof StorageMessage.StripeRequest request) {
             badPieces.learn(request);
+        } else if (message instanceof OrderingMessage.Proposed proposal) {
+            noteProposal(from, proposal.vote());
         }
         if (from.isHonest() && from.wasEverFaulty()) {
             sentAfterReclaim.add(message);
@@ -67,6 +74,15 @@ final class PastLies implements Observer {
                 && store.signedHeader().header().disperser().equals(liar.id())) {
             liarsBatches.add(store.signedHeader());
             lyingDispersers.add(liar.id());
+        }
+    }
+
+    private void noteProposal(SimProcess leader, Signed<Vote> signed) {
+        Vote vote = signed.statement();
+        Vote first =
+                firstProposals.computeIfAbsent(leader, _ -> new HashMap<>()).computeIfAbsent(vote.view(), _ -> vote);
+        if (!leader.isHonest() && !vote.equals(first)) {
+            liarsSecondProposals.add(signed);
         }
     }
 
@@ -100,8 +116,13 @@ final class PastLies implements Observer {
         return heard != null && accuser.unpausedMillis() - heard <= CHECK_MILLIS;
     }
 
-    /** A seat that is to be reclaimed signs no false vote or root, so only its batches can convict it. */
+    /** A seat that is to be reclaimed signs no false root. Only its batches convict it, or a block that its liar proposed in place of another. */
     boolean explain(Evidence evidence) {
-        return evidence instanceof Evidence.VoidBatch batch && liarsBatches.contains(batch.signedHeader());
+        return switch (evidence) {
+            case Evidence.VoidBatch batch -> liarsBatches.contains(batch.signedHeader());
+            case Evidence.ConflictingVotes votes ->
+                liarsSecondProposals.contains(votes.first()) || liarsSecondProposals.contains(votes.second());
+            default -> false;
+        };
     }
 }

@@ -83,8 +83,7 @@ final class ForkStorm {
     /** The forking orderers go on until they have lost their seats. */
     private void recover() {
         Simulation ledger = chaos.ledger();
-        SimAmendment replacement =
-                ledger.replacing(world.epoch().ordering().nodes()).begin();
+        SimAmendment replacement = replacingTheOrderers(ledger).begin();
         var recovery = new SimRecovery(world, 1, replacement.signed());
         RecoveryPlan plan = recovery.gather(true)
                 .orElseThrow(() ->
@@ -94,6 +93,18 @@ final class ForkStorm {
         replacement.leavers().forEach(SimNode::crash);
         chaos.workload().finish();
         saveOneMore.run();
+    }
+
+    /** A vacant seat stays so if filling it would give its former owner too many seats. */
+    static SimAmendment replacingTheOrderers(Simulation ledger) {
+        SimWorld world = ledger.world();
+        SimAmendment ofAllSeats = ledger.replacing(world.epoch().ordering().nodes());
+        return world.verifier()
+                        .charters()
+                        .refusal(ofAllSeats.signed(), world.wallMillis())
+                        .isEmpty()
+                ? ofAllSeats
+                : ledger.replacing(world.epoch().ordering().seated());
     }
 
     /** One fork in five begins below a saved block, as after a rollback. One in four is dated so far ahead that batches expire. */
