@@ -26,7 +26,7 @@ def signal_executors(ledger, how):
             os.kill(node["pid"], how)
 
 
-def refuse_one(ledger, others, lawful_exit):
+def refuse_one(ledger, others):
     office, serials = Office(ledger), [next(ledger.serials) for _ in range(ROWS_IN_A_LOT + 1)]
     accounts, log = [serial * MEMBERS + BANK for serial in serials], office.home / "log"
     office.disk.pause_from(1)
@@ -52,11 +52,11 @@ def refuse_one(ledger, others, lawful_exit):
     ledger.balance([])
     balances = [ledger.sum_of([account]) for account in accounts]
     print(f"One is refused and the others {others}: exit {code}, again {same.returncode}, without the bad row {corrected.returncode}.", flush=True)
-    assert (code, same.returncode, corrected.returncode) == (lawful_exit, 3, 0), (log.read_text(), same.stdout, corrected.stdout)
+    assert (code, same.returncode, corrected.returncode) == (3, 3, 0), (log.read_text(), same.stdout, corrected.stdout)
     assert balances == [1] * ROWS_IN_A_LOT + [0], balances
 
 
 def check(ledger):
     """This pauses the executors, so nothing else may use the network."""
-    for others, lawful_exit in (("settle", 1), ("cannot be recorded", 3), ("get no answer", 3)):
-        refuse_one(ledger, others, lawful_exit)
+    for others in ("settle", "cannot be recorded", "get no answer"):
+        refuse_one(ledger, others)

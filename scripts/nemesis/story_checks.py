@@ -28,5 +28,6 @@ def judge_stories(events, check):
     for run in events["import"]:
         for account, balance in run["balances"]:
             whole = [("open", 0), ("issue", balance)]
-            check(run["check"], of_account[account] in {0: [whole], 2: [[]]}.get(run["code"], [whole, []]),
+            lawful = [[]] if run["code"] == 2 or run.get("is_bad") else [whole] if run["code"] == 0 else [whole, []]
+            check(run["check"], of_account[account] in lawful,
                   run["story"], "exit code", run["code"], run["printed"], account, of_account[account])

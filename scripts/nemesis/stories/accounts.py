@@ -19,13 +19,15 @@ def imported(story):
         text = "serial,asset,balance\n" + "".join(f"{serial},SIDE,{balance}\n" for serial, balance in rows) + last_row
         return story.write(name, text), [[serial * MEMBERS + 40, balance] for serial, balance in rows]
 
-    def run(file, balances, kill_after=600):
+    def run(file, balances, kill_after=600, is_bad=False):
         code, printed = office.granary("account", "import", file, "--timeout", 15, kill_after=kill_after)
-        story.recorder.note("import", check="imported-once", story=story.name, code=code, printed=printed, balances=balances)
+        story.recorder.note("import", check="imported-once", story=story.name, code=code, printed=printed, balances=balances, is_bad=is_bad)
+        if code == 3 and printed.get("retry") == "after-correction" and "bad row" in printed["error"]:
+            return "bad row"
         return None if code in (3, None) else code
 
     bad = file_of("bad.csv", f"{next(SERIALS)},{dice.choice(['SIDE,1.5', 'NONE,1', 'SIDE,-1'])}\n")
-    story.step("imported-once", "a file with a bad row", story.patiently(lambda: run(*bad)), 2)
+    story.step("imported-once", "a file with a bad row", story.patiently(lambda: run(*bad, is_bad=True)), "bad row")
     good = file_of("good.csv", "")
     for _ in range(3):
         run(*good, kill_after=dice.uniform(1, 4))

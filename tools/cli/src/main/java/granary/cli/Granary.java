@@ -1,5 +1,6 @@
 package granary.cli;
 
+import granary.cli.ending.ExitRule;
 import granary.cli.operate.AmendCommand;
 import granary.cli.operate.CeremonyCommand;
 import granary.cli.operate.CharterCommand;
@@ -31,33 +32,19 @@ import granary.cli.settle.TradeCommand;
 import granary.cli.settle.TransferCommand;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandExtension;
-import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
-import granary.cli.terminal.Resumable;
-import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.OtherProtocolException;
-import granary.protocol.genesis.ReleaseTooOldException;
-import granary.protocol.port.DiskDamagedException;
-import granary.runtime.NodeProcess;
-import granary.runtime.SetupException;
 import granary.runtime.monitor.Release;
 import java.util.List;
-import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point of the {@code granary} command, which lists the subcommands and maps their errors to exit codes. */
 @Command(
@@ -115,9 +102,14 @@ public final class Granary extends BaseCommand {
             String name = args.length == 0 ? "" : args[0];
             Preloading.startFor(name);
             System.exit(commandLineFor(name).execute(args));
-        } catch (Error fault) {
-            // The JVM would end with 1, which says that the ledger has refused the payment for good.
+        } catch (RuntimeException | Error fault) {
+
             fault.printStackTrace();
+            if (List.of(args).contains("--json")) {
+                System.out.println("{\"error\":\"Java failed\",\"retry\":\"same\"}");
+            }
+        } finally {
+            // The JVM would end with 1, which says that the ledger has refused the payment for good.
             System.exit(ExitCode.UNKNOWN);
         }
     }
@@ -154,8 +146,10 @@ public final class Granary extends BaseCommand {
                 .setUsageHelpWidth(HELP_COLUMNS)
                 .registerConverter(NodeId.class, Granary::node)
                 .setExecutionStrategy(Granary::run)
-                .setParameterExceptionHandler(Granary::badUsage)
-                .setExecutionExceptionHandler(Granary::failed);
+                .setParameterExceptionHandler((problem, args) -> ExitRule.misread(problem, legiblePartOf(args)))
+                .setExecutionExceptionHandler((problem, command, _) -> ExitRule.threw(problem, command))
+                // Whatever escapes those two would end with 1 or 2.
+                .setExitCodeExceptionMapper(_ -> ExitCode.UNKNOWN);
     }
 
     private static int run(ParseResult parsed) {
@@ -170,54 +164,23 @@ public final class Granary extends BaseCommand {
                     command.commandLine(),
                     "an argument is not in this locale's encoding. Use UTF-8, and set LC_ALL=C.UTF-8");
         }
-        CommonOptions.of(command)
-                .ifPresent(common -> common.sending()
-                        .earlierTryMayHaveSent(resumables(command)
-                                .anyMatch(it -> it.mayResume(common.dir()) || it.mayResumeUnrecorded(common.dir()))));
-        int exitCode = truthful(new CommandLine.RunLast().execute(parsed), command);
+        int exitCode = ExitRule.returned(new CommandLine.RunLast().execute(parsed), command.commandLine());
         if (exitCode == ExitCode.DONE && command.userObject() instanceof UpCommand) {
             CommandTraining.runUnlessCached();
         }
         return exitCode;
     }
 
-    private static Stream<Resumable> resumables(CommandSpec command) {
-        return Stream.concat(Stream.of(command), command.mixins().values().stream())
-                .map(CommandSpec::userObject)
-                .filter(Resumable.class::isInstance)
-                .map(Resumable.class::cast);
-    }
-
     /** Reads what it can of a line that has a mistake, since that may be a retry of one that had none. */
-    private static boolean isMistypedRetry(String[] args) {
+    private static ParseResult legiblePartOf(String[] args) {
         CommandLine lenient = commandLine();
         overlookMistakes(lenient);
-        CommandSpec command =
-                lenient.parseArgs(args).asCommandLineList().getLast().getCommandSpec();
-        return command.positionalParameters().stream().allMatch(given -> given.getValue() != null)
-                && CommonOptions.of(command)
-                        .filter(common -> resumables(command).anyMatch(it -> it.mayResume(common.dir())))
-                        .isPresent();
+        return lenient.parseArgs(args);
     }
 
     private static void overlookMistakes(CommandLine command) {
         command.getCommandSpec().parser().collectErrors(true);
         command.getSubcommands().values().forEach(Granary::overlookMistakes);
-    }
-
-    /** Every command ends here, however it ends, so none can say that nothing was sent once something may have been. */
-    private static int truthful(int exitCode, CommandSpec command) {
-        int told = CommonOptions.of(command)
-                .map(common -> common.sending().truthful(exitCode))
-                .orElse(exitCode);
-        if (told != exitCode) {
-            command.commandLine()
-                    .getErr()
-                    .println(
-                            "granary: this try or an earlier one may have sent some or all of it, so do not pay by"
-                                    + " other means. Put right what is wrong, and run this again, with --id if it printed one.");
-        }
-        return told;
     }
 
     /** Keeps the options in their declared order, so that a command's own come before those that it shares. */
@@ -236,77 +199,5 @@ public final class Granary extends BaseCommand {
         } catch (MalformedException e) {
             throw new TypeConversionException(e.getMessage());
         }
-    }
-
-    private static int badUsage(ParameterException problem, String[] args) {
-        CommandLine command = problem.getCommandLine();
-        if (args.length == 0
-                || (args[args.length - 1].equals(command.getCommandName())
-                        && !command.getSubcommands().isEmpty())) {
-            command.usage(command.getErr());
-        } else {
-            command.getErr().println("granary: " + inPlainWords(String.valueOf(problem.getMessage())));
-            UnmatchedArgumentException.printSuggestions(problem, command.getErr());
-            command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
-        }
-        if (isMistypedRetry(args)) {
-            CommonOptions.of(command.getCommandSpec())
-                    .ifPresent(common -> common.sending().earlierTryMayHaveSent(true));
-        }
-        return truthful(ExitCode.BAD_INPUT, command.getCommandSpec());
-    }
-
-    /** Rewords picocli's messages, which speak of Java's types, and quote arguments that may hold a password. */
-    private static String inPlainWords(String complaint) {
-        return complaint
-                .replaceAll("(?is)(postgres(?:ql)?:|password=).*", "$1...")
-                .replaceFirst("('[+-]?[0-9]+') is not (a long|an int)$", "$1 is too large")
-                .replaceFirst("is not (a long|an int)$", "is not a whole number")
-                .replaceFirst("is not a double$", "is not a number");
-    }
-
-    /** Reports a foreseen error in one sentence. Any other gets a stack trace, and its outcome counts as unknown. */
-    private static int failed(Exception problem, CommandLine command, ParseResult parsed) {
-        if (problem.getCause() instanceof ReleaseTooOldException tooOld) {
-            return failed(tooOld, command, parsed);
-        }
-        // An old journal reads some of its files only when it needs them, and an earlier try may have paid.
-        boolean ofDisk = problem instanceof DiskDamagedException;
-        if (!(ofDisk
-                || problem instanceof SetupException
-                || problem instanceof MalformedException
-                || problem instanceof ReleaseTooOldException
-                || problem instanceof TradeException
-                || problem instanceof SignerUnavailableException)) {
-            problem.printStackTrace(command.getErr());
-            return ExitCode.UNKNOWN;
-        }
-        String error = ofDisk
-                ? "data in this command's folder is damaged: %s. If it is a journal of release 0.2, restore any copy of it, or move it away"
-                        .formatted(problem.getMessage())
-                : String.valueOf(problem.getMessage());
-        command.getErr().println("granary: " + error);
-        var shown = new TreeMap<>(Map.of("error", error));
-        // A key may fail in the middle of a file of payments, or in the retry of one that was sent before.
-        boolean unanswered = problem instanceof SignerUnavailableException;
-        if (unanswered) {
-            shown.put("reason", "signer-unavailable");
-        }
-        if (problem instanceof ReleaseTooOldException) {
-            shown.put("reason", "release-too-old");
-        }
-        if (problem instanceof TradeException objection) {
-            shown.put("reason", objection.reason().toString());
-            unanswered = objection.reason() == TradeException.Reason.UNANSWERED;
-        }
-        CommonOptions.of(command.getCommandSpec())
-                .filter(CommonOptions::json)
-                .ifPresent(common -> common.print(shown, ""));
-        if ((problem instanceof OtherProtocolException || problem instanceof ReleaseTooOldException)
-                && Set.of("run", "follow").contains(command.getCommandName())) {
-            // The units of these services do not start again after this code.
-            return NodeProcess.UNREADABLE_DATA;
-        }
-        return truthful(unanswered || ofDisk ? ExitCode.UNKNOWN : ExitCode.BAD_INPUT, command.getCommandSpec());
     }
 }

@@ -77,20 +77,21 @@ class AccountImportIT extends GatewayFixture {
                 "102,EUR,1,,",
                 "103,USD@Nobody,0,,",
                 "104,USD,1,abc,"));
-        bank.run(IMPORT).wasBadInput("5 bad rows", "line 3", "line 4", "line 5: there is no asset", "line 6", "line 7");
+        bank.run(IMPORT)
+                .wasStoppedInDoubt("5 bad rows", "line 3", "line 4", "line 5: there is no asset", "line 6", "line 7");
 
         write(List.of("100,USD,1,,", "3,USD,1,,", "101,UNIT@0,1,,", "102,UNIT@0,0,,"));
         bank.run(IMPORT)
-                .wasBadInput(
+                .wasStoppedInDoubt(
                         "2 bad rows", "line 3: account " + number(3) + " exists", "line 4: this folder cannot issue");
 
         write(rows(NetworkPlan.SPARE.accounts() + 1, serial -> serial + ",USD,1,,"));
-        bank.run(IMPORT).wasBadInput("that genesis allows it");
+        bank.run(IMPORT).wasStoppedInDoubt("that genesis allows it");
 
         write(List.of("100,USD,1,,"));
         assertThat(bank.run(IMPORT + " --check").done().get("imported").asInt()).isZero();
         bank.run("account freeze %d", issuer).done();
-        bank.run(IMPORT).wasBadInput("line 2", "is frozen");
+        bank.run(IMPORT).wasStoppedInDoubt("line 2", "is frozen");
 
         assertThat(imported()).isEmpty();
     }
@@ -139,7 +140,7 @@ class AccountImportIT extends GatewayFixture {
                     .ok();
             signal("CONT", process);
             assertThat(process.inputReader().lines()).anyMatch(line -> line.contains("refused the lines 2, 3, "));
-            assertThat(process.waitFor()).isEqualTo(ExitCode.REFUSED);
+            assertThat(process.waitFor()).isEqualTo(ExitCode.UNKNOWN);
         } finally {
             process.destroyForcibly().waitFor();
         }
@@ -178,7 +179,7 @@ class AccountImportIT extends GatewayFixture {
             write(List.of("100,USD,9,,"));
             bank.run(IMPORT).done();
             signal("CONT", first);
-            assertThat(first.waitFor()).isEqualTo(ExitCode.REFUSED);
+            assertThat(first.waitFor()).isEqualTo(ExitCode.UNKNOWN);
         } finally {
             first.destroyForcibly().waitFor();
         }

@@ -212,7 +212,7 @@ class BankFileEnquiriesIT extends GatewayFixture {
                         .get("state")
                         .asString())
                 .isEqualTo("cancelled");
-        assertThat(terminal.run("payment status --end-to-end A").exitCode()).isEqualTo(ExitCode.BAD_INPUT);
+        assertThat(terminal.run("payment status --end-to-end A").exitCode()).isEqualTo(ExitCode.UNKNOWN);
     }
 
     @Test

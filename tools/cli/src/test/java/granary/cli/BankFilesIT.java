@@ -168,7 +168,7 @@ class BankFilesIT extends GatewayFixture {
                 .replaceAll("</?Dt>", "");
         write(file);
 
-        assertThat(terminal.run("pay ~/file.xml --check").json(ExitCode.REFUSED).get("rejected"))
+        assertThat(terminal.run("pay ~/file.xml --check").json(ExitCode.UNKNOWN).get("rejected"))
                 .hasSize(4);
         assertThat(gateway.balance(payee)).isEqualTo("0.00");
         BankMessage report = pay(file);

@@ -147,7 +147,7 @@ class CeremonyIT {
 
         granary("asset redeem USD@0 --amount 2.50 --draft ~/redeem.json --from " + cash + mill);
         granary("trade sign ~/redeem.json --yes --dir ~/mill");
-        granary("trade submit ~/redeem.json" + mill, ExitCode.BAD_INPUT);
+        granary("trade submit ~/redeem.json" + mill, ExitCode.UNKNOWN);
         granary("trade sign ~/redeem.json --yes --dir ~/bank");
         granary("trade submit ~/redeem.json" + mill);
 

@@ -87,7 +87,7 @@ class GatewayKeysIT extends GatewayFixture {
         terminal.run("payment status --key unseen").json(ExitCode.REFUSED);
         terminal.run("payment cancel --key unseen").done();
         gateway.signed(TRANSFERS, "unseen", transfer(24, 25, "5")).join().problem("cancelled");
-        terminal.run("payment status --key é").wasBadInput("--key");
+        terminal.run("payment status --key é").wasStoppedInDoubt("--key");
     }
 
     @Test

@@ -176,7 +176,7 @@ class InterbankIT extends GatewayFixture {
         Reply refused = north.caller("pay --may sign").signed(TRANSFERS, transfer(north.customer, south.customer, "1"));
 
         north.pay(south.customer, "1.00", "").wasBadInput("no route from " + north.asset, "granary route add");
-        north.terminal.run("pay ~/pay.csv").wasBadInput("line 2", "granary route add");
+        north.terminal.run("pay ~/pay.csv").wasStoppedInDoubt("line 2", "granary route add");
         assertThat(refused.problem("refused:wrong-asset").get("detail").asString())
                 .contains("granary route");
     }
@@ -259,7 +259,7 @@ class InterbankIT extends GatewayFixture {
                 .run("transfer --from %d --to %d --amount 1.01 --asset %s", poor, south.customer, north.asset)
                 .wasRefused("insufficient-funds");
         north.pay(south.customer, "500.01", "").wasBadInput("cannot carry that much", "account " + south.out);
-        north.terminal.run("pay ~/pay.csv").wasBadInput("line 3", "cannot carry that much");
+        north.terminal.run("pay ~/pay.csv").wasStoppedInDoubt("line 3", "cannot carry that much");
         south.terminal.run("account freeze %d", south.customer).done();
         north.pay(south.customer, "1.00", "").wasRefused("account-frozen");
 
@@ -577,7 +577,7 @@ class InterbankIT extends GatewayFixture {
             north.terminal
                     .run("netting sign %1$s/scheme.json %1$s/%2$s.json", dir, draft)
                     .done();
-            submit(draft).wasBadInput("not yet signed");
+            submit(draft).wasStoppedInDoubt("not yet signed");
             south.terminal
                     .run("netting sign %1$s/scheme.json %1$s/%2$s.json", dir, draft)
                     .done();

@@ -75,7 +75,7 @@ class LostCacheIT extends GatewayFixture {
         Files.writeString(network.dir().resolve("taken.xml"), paying("taken", payer, List.of(one, dear)));
         new Terminal(network.dir())
                 .run("pay ~/taken.xml --check --report ~/checked.xml")
-                .json(ExitCode.REFUSED);
+                .json(ExitCode.UNKNOWN);
         assertThat(BankMessage.of(Files.readString(network.dir().resolve("checked.xml")))
                         .statuses())
                 .isEqualTo("PART ACSC RJCT AM04");

@@ -123,8 +123,12 @@ class MemberCommandsIT {
 
         assertThat(outcome(transfer(options + "--id " + idIn(Duration.ofDays(-1))), ExitCode.REFUSED))
                 .isEqualTo("expired");
+        assertThat(transfer(options + "--id " + idIn(Duration.ofDays(1)))
+                        .json(ExitCode.UNKNOWN)
+                        .get("error")
+                        .asString())
+                .contains("in the future");
         assertThat(List.of(
-                        transfer(options + "--id " + idIn(Duration.ofDays(1))),
                         transfer(options + "--id " + UUID.randomUUID()),
                         transfer(options + "--receipt " + dir.resolve("nowhere/receipt.json")),
                         granary("balance 5000 --timeout 150")))

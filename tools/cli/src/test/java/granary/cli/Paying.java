@@ -82,9 +82,8 @@ abstract class Paying {
         write("bad.csv", List.of("130,131,1", "130,131,0.5", "130,132,1", "130,999999,1", "130,131"));
         write("dear.csv", List.of("130,131,600000", "130,133,600000"));
 
-        JsonNode problems =
-                granary.run("pay ~/bad.csv").json(ExitCode.BAD_INPUT).get("problems");
-        granary.run("pay ~/dear.csv").wasBadInput("line 2", "1,200,000 UNIT@0 in all, and has 1,000,000");
+        JsonNode problems = granary.run("pay ~/bad.csv").json(ExitCode.UNKNOWN).get("problems");
+        granary.run("pay ~/dear.csv").wasStoppedInDoubt("line 2", "1,200,000 UNIT@0 in all, and has 1,000,000");
 
         assertThat(problems.findValuesAsString("line")).containsExactly("3", "4", "5", "6");
         assertThat(problems.at("/1/problem").asString()).isEqualTo("account 132 is frozen");
@@ -212,9 +211,9 @@ abstract class Paying {
         Files.delete(granary.dir().resolve("again.csv"));
         granary.run("pay ~/again.csv").wasStoppedInDoubt("again.csv");
 
-        granary.run("pay ~/mistyped.csv").wasBadInput("mistyped.csv");
+        granary.run("pay ~/mistyped.csv").wasStoppedInDoubt("mistyped.csv");
         write("fresh.csv", List.of("144,145,5"));
-        granary.run("pay ~/fresh.csv --report ~/nowhere/report.csv").wasBadInput("cannot write");
+        granary.run("pay ~/fresh.csv --report ~/nowhere/report.csv").wasStoppedInDoubt("cannot write");
         assertThat(gains(143, 145)).containsExactly(5L, 0L);
     }
 

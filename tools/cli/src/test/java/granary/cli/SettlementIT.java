@@ -19,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -212,8 +213,46 @@ class SettlementIT {
         Files.delete(dir.resolve("gone.json"));
         granary.run("trade submit ~/gone.json").wasStoppedInDoubt("gone.json");
 
-        granary.run("transfer --from 146 --to 147 --amount x --id " + idAt(0)).wasBadInput("--amount");
-        granary.run("transfer --from 146 --amount 1 --id " + idAt(0)).wasBadInput("--to");
+        granary.run("transfer --from 146 --to 147 --amount x --id " + idAt(0)).wasStoppedInDoubt("--amount");
+        granary.run("transfer --from 146 --amount 1 --id " + idAt(0)).wasStoppedInDoubt("--to");
+    }
+
+    @Test
+    void aRetryThatIsBuiltAnewAndMeetsItsFirstTryIsNoRefusal() throws IOException {
+        TransactionId id = idAt(0);
+        String open = "account open --member 39 --asset UNIT@0 --id " + id;
+        granary.run(open).done();
+        Files.delete(dir.resolve("sent/" + id + ".json"));
+
+        granary.run(open).wasRefusedInDoubt("conflict");
+    }
+
+    @Test
+    void aDraftWithAWrongKeyIsRenewedOnlyIfItsIdHasNotPaid() {
+        granary.offline("key new successor").done();
+        long payee = open(USD, "");
+        long leftMillis = 2000;
+        Terminal.Ended paid;
+        do {
+            leftMillis *= 2;
+            long payer = funded("", "20");
+            String transfer = "transfer --from %d --to %d --amount 7 --asset %s --id ".formatted(payer, payee, USD);
+            long ageMillis = leftMillis - Timing.STANDARD.idWindowMillis();
+            var ids = Map.of("used" + leftMillis, idAt(ageMillis), "unused" + leftMillis, idAt(ageMillis));
+            ids.forEach((name, id) -> {
+                granary.run(transfer + id + " --draft ~/" + name).done();
+                granary.offline("trade sign --yes ~/" + name);
+            });
+            granary.run("account rekey %d --owner successor", payer).done();
+            ids.keySet().forEach(name -> granary.run("trade submit ~/" + name));
+            paid = granary.run(transfer + ids.get("used" + leftMillis));
+            ids.values().forEach(this::awaitEndOfWindow);
+        } while (paid.exitCode() != ExitCode.DONE);
+
+        granary.run("trade renew ~/used" + leftMillis).wasStoppedInDoubt("another transaction");
+        granary.run("trade submit ~/used" + leftMillis).wasRefusedInDoubt("wrong-key");
+        granary.run("trade submit ~/unused" + leftMillis).wasRefused("wrong-key");
+        granary.run("trade renew ~/unused" + leftMillis).done();
     }
 
     @Test
@@ -226,12 +265,7 @@ class SettlementIT {
             first = granary.run(transfer, 1, idAt(leftMillis - Timing.STANDARD.idWindowMillis()));
         } while (first.exitCode() != ExitCode.DONE);
         String id = first.done().get("id").asString();
-        // The same id has expired for another payer once its window has closed.
-        try (LedgerAccess ledger = LedgerAccess.open(dir);
-                var session = new ClientSession(ledger, 0)) {
-            var unused = new TransactionKey(149, TransactionId.parse(id), Hash.ZERO);
-            assertThat(session.outcome(unused, Duration.ofSeconds(150))).isInstanceOf(Answer.Expired.class);
-        }
+        awaitEndOfWindow(TransactionId.parse(id));
 
         JsonNode second = granary.run(transfer, 2, id).json(ExitCode.REFUSED);
 
@@ -308,7 +342,7 @@ class SettlementIT {
         ann.offline(sign).wasBadInput("SHARED account " + joint + " pays 25.00 USD@40", "--yes");
         ann.offline(sign + " --yes").done();
         granary.run("trade submit ~/joint.json --wait")
-                .wasBadInput("not yet signed by key " + keys.getLast().substring(0, 16));
+                .wasStoppedInDoubt("not yet signed by key " + keys.getLast().substring(0, 16));
         cy.offline(sign + " --yes --key ~/keys/me.key").done();
         granary.run("trade submit ~/joint.json --wait").done();
 
@@ -377,8 +411,8 @@ class SettlementIT {
         granary.run(draft + "~/early.json --at +2h").done();
         granary.offline("trade sign ~/early.json --yes").done();
 
-        granary.run("trade submit ~/early.json").wasBadInput("its window opens at");
-        granary.run("trade renew ~/early.json").wasBadInput("it can still run");
+        granary.run("trade submit ~/early.json").wasStoppedInDoubt("its window opens at");
+        granary.run("trade renew ~/early.json").wasStoppedInDoubt("it can still run");
         granary.offline("trade sign ~/late.json --yes").wasBadInput("window closed", "renew");
         granary.run("trade renew ~/late.json").done();
         granary.offline("trade sign ~/late.json --yes").done();
@@ -473,5 +507,14 @@ class SettlementIT {
 
     private static TransactionId idAt(long millisFromNow) {
         return TransactionId.at(System.currentTimeMillis() + millisFromNow, new SecureRandom());
+    }
+
+    /** The same id has expired for another payer once its window has closed. */
+    private void awaitEndOfWindow(TransactionId id) {
+        try (LedgerAccess ledger = LedgerAccess.open(dir);
+                var session = new ClientSession(ledger, 0)) {
+            var unused = new TransactionKey(149, id, Hash.ZERO);
+            assertThat(session.outcome(unused, Duration.ofSeconds(150))).isInstanceOf(Answer.Expired.class);
+        }
     }
 }

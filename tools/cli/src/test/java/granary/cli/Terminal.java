@@ -35,6 +35,11 @@ record Terminal(Path dir) {
             assertThat(json(ExitCode.REFUSED).get("outcome").asString()).isEqualTo("refused:" + reason);
         }
 
+        /** The transaction was refused, but another under its id may have paid. */
+        void wasRefusedInDoubt(String reason) {
+            assertThat(json(ExitCode.UNKNOWN).get("outcome").asString()).isEqualTo("refused:" + reason);
+        }
+
         /** The command stopped for this reason, but did not say that nothing was sent. */
         void wasStoppedInDoubt(String... words) {
             assertThat(exitCode).as(out + err).isEqualTo(ExitCode.UNKNOWN);

@@ -29,7 +29,7 @@ abstract class Verifying {
         try (var network = LocalNetwork.open(dir)) {
             Terminal.ofMember(dir.resolve("payee"), network, 2)
                     .run(payment + " --id %s --receipt %s", id, dir.resolve("copy.json"))
-                    .wasRefused("wrong-key");
+                    .wasRefusedInDoubt("wrong-key");
         }
 
         JsonNode real = verify("real.json");

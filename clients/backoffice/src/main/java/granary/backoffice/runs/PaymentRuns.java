@@ -67,21 +67,6 @@ public final class PaymentRuns {
                 retryRefused);
     }
 
-    /**
-     * Whether some of a file may have been sent.
-     *
-     * @param source where the file is, which is all that is known of one that cannot be read
-     * @param payments the rows that could be read
-     */
-    public boolean mayHaveSent(Optional<String> name, String source, List<Payment> payments) {
-        KeyView view = log.view();
-        return name.map(given -> outline(given, view).exists())
-                .orElseGet(() -> view.find(names.source(source)).isPresent()
-                        || payments.parallelStream()
-                                .anyMatch(payment ->
-                                        view.find(names.pair(payment)).isPresent()));
-    }
-
     /** Waits until the log has what the member's other processes have reported. */
     public void catchUp() {
         var _ = log.viewNow();

@@ -5,10 +5,14 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 
 /** Writes files atomically, so that none is seen half written even after a power cut. */
 public final class AtomicFile {
@@ -34,6 +38,28 @@ public final class AtomicFile {
         place(file, of(text), PRIVATE, true);
     }
 
+    /** As {@link #write}, for a file that a user has named. A link is followed, and a file that exists keeps its readers. */
+    public static void replace(Path named, Text text) throws IOException {
+        Path file = targetOf(named);
+        Filling contents = partial -> {
+            of(text).fill(partial);
+            if (Files.exists(file)) {
+                copyAccess(file, partial);
+            }
+        };
+        place(file, contents, PRIVATE, true);
+    }
+
+    /** Follows links, even to a file that does not exist yet. */
+    public static Path targetOf(Path named) throws IOException {
+        if (!Files.isSymbolicLink(named)) {
+            return named;
+        }
+        return Files.notExists(named)
+                ? targetOf(named.resolveSibling(Files.readSymbolicLink(named)))
+                : named.toRealPath();
+    }
+
     /** As {@link #write}, but throws a {@link java.nio.file.FileAlreadyExistsException} if the name is taken. */
     public static void create(Path file, String text) throws IOException {
         place(file, of(out -> out.write(text)), PRIVATE, false);
@@ -42,6 +68,18 @@ public final class AtomicFile {
     /** Creates or replaces a file that is as open as the umask allows. */
     public static void publish(Path file, byte[] contents) throws IOException {
         place(file, partial -> Files.write(partial, contents), "rw-rw-rw-", true);
+    }
+
+    private static void copyAccess(Path from, Path to) throws IOException {
+        PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
+        PosixFileAttributeView view = Files.getFileAttributeView(to, PosixFileAttributeView.class);
+        var permissions = new HashSet<>(old.permissions());
+        try {
+            view.setGroup(old.group());
+        } catch (FileSystemException notInThatGroup) {
+            permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+        }
+        view.setPermissions(permissions);
     }
 
     private static Filling of(Text text) {

@@ -133,7 +133,7 @@ public final class DemoScript {
         stage.say("Dana and the mill sign. Without the bank it goes nowhere.");
         stage.run("trade sign %s --genesis %s --key dana --yes".formatted(draft, genesis));
         stage.run("trade sign %s --genesis %s --key mill --yes".formatted(draft, genesis));
-        JsonNode early = stage.run(ExitCode.BAD_INPUT, "trade submit " + draft);
+        JsonNode early = stage.run(ExitCode.UNKNOWN, "trade submit " + draft);
         stage.check(early.path("reason").asString().equals("missing-signer"), "two signatures of three are not enough");
         stage.run("trade sign %s --genesis %s --key lender --yes".formatted(draft, genesis));
         JsonNode settled = stage.run("trade submit %s --receipt %s".formatted(draft, file("receipt.json")));

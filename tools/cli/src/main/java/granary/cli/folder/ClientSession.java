@@ -14,6 +14,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.register.LeafRange;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
@@ -138,6 +139,17 @@ public final class ClientSession implements AutoCloseable {
                         TradeException.Reason.UNANSWERED,
                         "no executor proved a fresh answer in time. "
                                 + obstacle().orElseGet(() -> advice(ledger))));
+    }
+
+    /** Returns how long it is until that ledger time, or 0 if it has come. The local clock may be slow, so the ledger is asked too. */
+    public long millisUntil(long ledgerMillis, CommandDeadline deadline) {
+        if (ledgerMillis <= System.currentTimeMillis()) {
+            return 0;
+        }
+        long sealedMillis = read(deadline.remaining(), (client, left) -> client.read(LeafRange.of(0), left))
+                .map(reading -> reading.seal().timeMillis())
+                .orElse(0L);
+        return Math.max(0, ledgerMillis - Math.max(sealedMillis, System.currentTimeMillis()));
     }
 
     /** Throws if a client has stopped for lack of the ledger's version of the protocol, so that nobody waits for it. */

@@ -6,11 +6,13 @@ import granary.backoffice.runs.PaymentRuns;
 import granary.backoffice.runs.RowOutcome;
 import granary.backoffice.runs.RunStoppedException;
 import granary.backoffice.runs.RunTally;
+import granary.cli.ending.Ending;
+import granary.cli.ending.ResultFile;
+import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.CommonOptions;
-import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.ProgressPrinter;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.RouteFile;
@@ -18,10 +20,8 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,31 +44,28 @@ final class CsvRun {
         source = options.file.toAbsolutePath().normalize().toString();
     }
 
-    int call() throws IOException {
+    Ending call() throws IOException {
         Optional<String> name = Optional.ofNullable(options.runName).map(PaymentRuns::requireName);
         var runs = new PaymentRuns(session.paymentKeys(KeyLog.RUNS, timeout, common::progress), timeout);
         runs.catchUp();
-        common.sending().earlierTryMayHaveSent(runs.mayHaveSent(name, source, List.of()));
         var problems = new FileProblems();
         List<PaymentRow> rows = PaymentCsv.read(options.file, proofBundle()::scale, problems);
         List<Payment> payments = rows.stream().map(PaymentRow::payment).toList();
-        common.sending().earlierTryMayHaveSent(runs.mayHaveSent(name, source, payments));
         options.requireWritableReport();
         var validator = new RowValidator(
                 session.client(), timeout, ledger.wallet().with(new KeyNames(common).signers(options.keys)));
         if (!problems.isEmpty()) {
             validator.validateAccounts(rows, problems);
-            return refuse(problems);
+            throw refusal(problems);
         }
         try {
             return checkAndPay(runs.of(payments, name, options.retryRefused), rows, validator);
         } catch (RunStoppedException e) {
-            common.sending().earlierTryMayHaveSent(true);
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }
     }
 
-    private int checkAndPay(FileRun run, List<PaymentRow> rows, RowValidator validator) {
+    private Ending checkAndPay(FileRun run, List<PaymentRow> rows, RowValidator validator) {
         FileRun.Look look = run.look();
         while (true) {
             RunTally before = look.tally();
@@ -80,15 +77,15 @@ final class CsvRun {
             var signer = new RowSigner(ledger.genesis(), router, validator.validate(owed, router, problems));
             if (problems.isEmpty()) {
                 RunTally after = options.onlyCheck ? before : pay(run, look, signer);
-                return after.strays().isEmpty()
-                        ? report(new RunReport(run.name(), rows, after, before.settled()))
-                        : refuse(straysIn(after));
+                if (!after.strays().isEmpty()) {
+                    throw refusal(straysIn(after));
+                }
+                return report(new RunReport(run.name(), rows, after, before.settled()));
             }
             // Another process may be paying these rows, and have spent on them the money that now seems to be lacking.
             look = run.look();
             if (look.tally().owed().equals(before.owed())) {
-                common.sending().earlierTryMayHaveSent(common.sending().mayHaveSent() || look.isOfARunThatExists());
-                return refuse(problems);
+                throw refusal(problems);
             }
         }
     }
@@ -100,7 +97,6 @@ final class CsvRun {
             common.progress("Run %s: the file is sound. Rows: %,d. Still to pay: %,d."
                     .formatted(run.name(), rows, before.owed().size()));
         }
-        common.sending().beginSending();
         var progress = new ProgressPrinter(common, rows - before.owed().size(), rows);
         try {
             RunTally after = run.pay(look, source, signer::sign, uses -> {
@@ -141,30 +137,18 @@ final class CsvRun {
         return ProofBundle.from(ledger.genesis(), session.client(), timeout);
     }
 
-    private int refuse(FileProblems problems) {
+    private UnfinishedException refusal(FileProblems problems) {
         List<FileProblems.Problem> all = problems.byLine();
         all.forEach(problem -> common.progress(options.file + ": " + problem));
         String error = "%,d problem%s, so nothing more was signed".formatted(all.size(), all.size() == 1 ? "" : "s");
-        common.progress("granary: " + error + ".");
-        if (common.json()) {
-            Map<String, Object> json = new LinkedHashMap<>();
-            json.put("error", error);
-            json.put("problems", all);
-            common.print(json, "");
-        }
-        return ExitCode.BAD_INPUT;
+        return new UnfinishedException(error, Map.of("problems", all), "");
     }
 
-    private int report(RunReport report) {
+    private Ending report(RunReport report) {
         session.rememberOrWarn(report.tally().height(), common::progress);
-        try {
-            if (options.reportFile != null) {
-                AtomicFile.write(options.reportFile, report.csv());
-            }
-        } catch (IOException e) {
-            common.progress("granary: cannot write the report: " + e + ". Run this again to get it.");
-        }
-        common.print(report.json(), report.words(options.onlyCheck, ClientSession.advice(ledger)));
-        return options.onlyCheck ? ExitCode.DONE : report.exitCode();
+        String words = report.words(options.onlyCheck, ClientSession.advice(ledger));
+        ResultFile.write(options.reportFile, out -> out.write(report.csv()), report.json(), words);
+        common.print(report.json(), words);
+        return options.onlyCheck ? Ending.DONE : Ending.of(report.tally());
     }
 }

@@ -1,9 +1,10 @@
 package granary.cli.pay;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
-import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
 import granary.runtime.SetupException;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +36,7 @@ import picocli.CommandLine.Parameters;
             "",
             "FILE.xml is an ISO 20022 pain.001, and its --report is a pain.002. See docs/bank-files.md."
         })
-public final class PayCommand extends BaseCommand implements Callable<Integer>, Resumable {
+public final class PayCommand extends BaseCommand implements RepeatableCommand {
     @Parameters(paramLabel = "FILE", description = "The payments.")
     Path file;
 
@@ -71,14 +71,8 @@ public final class PayCommand extends BaseCommand implements Callable<Integer>, 
     @Mixin
     TimeoutOption timeout;
 
-    /** Any of the member's folders may have paid the file, and only the ledger can rule that out. */
     @Override
-    public boolean mayResume(Path dir) {
-        return true;
-    }
-
-    @Override
-    public Integer call() throws IOException {
+    public Ending call() throws IOException {
         if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
             if (runName != null || retryRefused) {
                 throw new SetupException("a pain.001 takes neither --run nor --retry-refused: its MsgId names its run");

@@ -1,5 +1,6 @@
 package granary.cli.pay;
 
+import granary.cli.ending.NamedRequest;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
@@ -58,7 +59,7 @@ public final class PaymentCommand extends BaseCommand {
     }
 
     @Command(name = "status", description = "Say what has been paid. The exit code is 1 if it is unused.")
-    static final class Status extends BaseCommand implements Callable<Integer> {
+    static final class Status extends BaseCommand implements NamedRequest, Callable<Integer> {
         @ArgGroup(multiplicity = "1")
         Choice choice = new Choice();
 
@@ -74,7 +75,7 @@ public final class PaymentCommand extends BaseCommand {
     @Command(
             name = "cancel",
             description = "Make sure that what is unpaid is never paid. The exit code is 1 if that is too late.")
-    static final class Cancel extends BaseCommand implements Callable<Integer> {
+    static final class Cancel extends BaseCommand implements NamedRequest, Callable<Integer> {
         @ArgGroup(multiplicity = "1")
         Choice choice = new Choice();
 

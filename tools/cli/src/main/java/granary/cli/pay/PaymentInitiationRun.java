@@ -9,33 +9,30 @@ import granary.backoffice.iso20022.Pain002;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.backoffice.iso20022.PaymentStatus;
 import granary.backoffice.iso20022.StatusReport;
+import granary.cli.ending.Ending;
+import granary.cli.ending.ResultFile;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.CommonOptions;
-import granary.cli.terminal.ExitCode;
 import granary.client.interbank.RouteFile;
 import granary.client.keys.PaymentKeys;
-import granary.client.trade.TradeException;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
 import granary.runtime.monitor.PrintableText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Clock;
-import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
 
 /** Runs the {@code pay} command for an ISO 20022 {@code pain.001} file, and reports each payment's status. */
 final class PaymentInitiationRun {
     private static final int MOST_REJECTIONS_LISTED = 20;
-    private static final Duration BRIEF_WAIT = Duration.ofSeconds(5);
+
     private static final int MAX_LINE_CHARS = 300;
 
     private final PayCommand options;
@@ -48,22 +45,14 @@ final class PaymentInitiationRun {
         common = options.common;
     }
 
-    int call() throws IOException {
+    Ending call() throws IOException {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember())) {
-            Optional<String> messageId = Optional.empty();
-            try {
-                PaymentInitiation file = read();
-                messageId = Optional.of(file.messageId());
-                return pay(file, ledger, session);
-            } catch (SetupException mistake) {
-                common.sending().earlierTryMayHaveSent(!isUnused(messageId, session));
-                throw mistake;
-            }
+            return pay(read(), ledger, session);
         }
     }
 
-    private int pay(PaymentInitiation file, LedgerAccess ledger, ClientSession session) throws IOException {
+    private Ending pay(PaymentInitiation file, LedgerAccess ledger, ClientSession session) throws IOException {
         options.requireWritableReport();
         var payer = new FilePayer(
                 new FileLog(session.paymentKeys(KeyLog.FILES, options.timeout.duration(), common::progress)),
@@ -71,35 +60,16 @@ final class PaymentInitiationRun {
                 ledger.wallet().with(new KeyNames(common).signers(options.keys)),
                 IbanTable.read(common.dir().resolve(IbanTable.FILE)),
                 new RouteFile(common.dir()).read(),
-                new Mandate() {
-                    @Override
-                    public void beginSending() {
-                        common.sending().beginSending();
-                    }
-                },
+                Mandate.UNLIMITED,
                 Clock.system(ZoneId.systemDefault()),
                 PaymentKeys.within(options.timeout.duration()));
         StatusReport report = options.onlyCheck ? payer.check(file) : payer.pay(file);
-        boolean written = write(report, session);
+        session.rememberOrWarn(report.height(), common::progress);
         print(report, ledger);
-        if (!written || (!report.isFinal() && !options.onlyCheck)) {
-            return ExitCode.UNKNOWN;
+        if (!options.onlyCheck) {
+            return Ending.of(report);
         }
-        return report.rejection().isEmpty() && rejected(report).isEmpty() ? ExitCode.DONE : ExitCode.REFUSED;
-    }
-
-    /** Any of the member's payers may have had the file. One that cannot be read may be any that they have had. */
-    private boolean isUnused(Optional<String> messageId, ClientSession session) {
-        try {
-            PaymentKeys keys = session.paymentKeys(KeyLog.FILES, BRIEF_WAIT, common::progress);
-            if (messageId.isPresent()) {
-                return new FileLog(keys).isUnused(messageId.get(), PaymentKeys.within(BRIEF_WAIT));
-            }
-            var _ = keys.viewNow(PaymentKeys.within(BRIEF_WAIT));
-            return keys.progress().size() == 0;
-        } catch (TradeException _) {
-            return false;
-        }
+        return report.rejection().isEmpty() && rejected(report).isEmpty() ? Ending.DONE : Ending.UNKNOWN;
     }
 
     private PaymentInitiation read() {
@@ -109,20 +79,6 @@ final class PaymentInitiationRun {
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
             throw SetupException.unreadable(options.file, e);
-        }
-    }
-
-    /** Returns false if the floor or the report could not be written, which must not hide what was paid. */
-    private boolean write(StatusReport report, ClientSession session) {
-        try {
-            session.remember(report.height());
-            if (options.reportFile != null) {
-                AtomicFile.write(options.reportFile, Pain002.write(report, System.currentTimeMillis()));
-            }
-            return true;
-        } catch (IOException | SetupException e) {
-            common.progress("granary: cannot write the report: " + e + ". Run this again to get it.");
-            return false;
         }
     }
 
@@ -152,7 +108,10 @@ final class PaymentInitiationRun {
             lines.add(ClientSession.advice(ledger));
         }
         lines.replaceAll(line -> PrintableText.of(line, MAX_LINE_CHARS));
-        common.print(json, String.join("\n", lines));
+        String words = String.join("\n", lines);
+        ResultFile.write(
+                options.reportFile, out -> out.write(Pain002.write(report, System.currentTimeMillis())), json, words);
+        common.print(json, words);
     }
 
     private static String headline(StatusReport report) {

@@ -30,9 +30,7 @@ final class RequestSubject implements PaymentSubject {
         }
 
         @Override
-        public void signed(List<Transaction> notes) {
-            context.common().sending().beginSending();
-        }
+        public void signed(List<Transaction> notes) {}
     }
 
     RequestSubject(String text) {

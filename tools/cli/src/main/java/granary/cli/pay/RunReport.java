@@ -2,7 +2,6 @@ package granary.cli.pay;
 
 import granary.backoffice.runs.RowOutcome;
 import granary.backoffice.runs.RunTally;
-import granary.cli.terminal.ExitCode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,13 +21,6 @@ record RunReport(String run, List<PaymentRow> rows, RunTally tally, int settledB
 
     /** A row that the ledger refused. */
     record Refusal(long line, String outcome) {}
-
-    int exitCode() {
-        if (!tally.isFinal()) {
-            return ExitCode.UNKNOWN;
-        }
-        return tally.settled() == rows.size() ? ExitCode.DONE : ExitCode.REFUSED;
-    }
 
     Map<String, Object> json() {
         var json = new LinkedHashMap<String, Object>();

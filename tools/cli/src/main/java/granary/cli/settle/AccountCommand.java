@@ -1,5 +1,7 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.MemberOption;
 import granary.cli.folder.ReadOnlyCall;
@@ -71,7 +73,7 @@ public final class AccountCommand extends BaseCommand {
             name = "open",
             description =
                     "Open an account for one asset. Its member signs. With no --owner, the folder's own key controls it.")
-    static final class Open extends BaseCommand implements Callable<Integer> {
+    static final class Open extends BaseCommand implements RepeatableCommand {
 
         @Option(
                 names = "--asset",
@@ -90,7 +92,7 @@ public final class AccountCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(common, context -> {
                 List<PublicKey> keys = context.names().publicKeys(owners.owners);
                 long number = context.proofBundle().nextAccount(member.orSelf(context.ledger()));
@@ -110,7 +112,7 @@ public final class AccountCommand extends BaseCommand {
     @Command(
             name = "rekey",
             description = "Give an account new keys. Its present ones sign, and its member too if it is frozen.")
-    static final class Rekey extends BaseCommand implements Callable<Integer> {
+    static final class Rekey extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "A", description = "The account's number.")
         long number;
@@ -122,7 +124,7 @@ public final class AccountCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             if (owners.owners.isEmpty()) {
                 throw new SetupException("name the new keys with --owner");
             }
@@ -134,7 +136,7 @@ public final class AccountCommand extends BaseCommand {
         }
     }
 
-    abstract static class SetStatus extends BaseCommand implements Callable<Integer> {
+    abstract static class SetStatus extends BaseCommand implements RepeatableCommand {
         private final AccountStatus status;
 
         @Parameters(paramLabel = "A", description = "The account's number.")
@@ -148,7 +150,7 @@ public final class AccountCommand extends BaseCommand {
         }
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(
                     common,
                     _ -> OperationSubmitter.operation("set-status")

@@ -1,5 +1,7 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberOption;
@@ -59,7 +61,7 @@ public final class AssetCommand extends BaseCommand {
     @Command(
             name = "define",
             description = "Define a currency, or grain of one grade and year. The member and the issuer sign.")
-    static final class Define extends BaseCommand implements Callable<Integer> {
+    static final class Define extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "ASSET", description = ASSET)
         String asset;
@@ -98,7 +100,7 @@ public final class AssetCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             ObjectNode goods = OperationFields.of(goods());
             return sending.run(
                     common,
@@ -121,7 +123,7 @@ public final class AssetCommand extends BaseCommand {
     }
 
     @Command(name = "issue", description = "Put more of an asset into an account. The issuer signs.")
-    static final class Issue extends BaseCommand implements Callable<Integer> {
+    static final class Issue extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "ASSET", description = ASSET)
         String asset;
@@ -136,7 +138,7 @@ public final class AssetCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(
                     common,
                     _ -> OperationSubmitter.operation("issue")
@@ -147,7 +149,7 @@ public final class AssetCommand extends BaseCommand {
     }
 
     @Command(name = "redeem", description = "Take some of an asset off the ledger. The holder and the issuer sign.")
-    static final class Redeem extends BaseCommand implements Callable<Integer> {
+    static final class Redeem extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "ASSET", description = ASSET)
         String asset;
@@ -162,7 +164,7 @@ public final class AssetCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(
                     common,
                     _ -> OperationSubmitter.operation("redeem")

@@ -1,7 +1,6 @@
 package granary.cli.settle;
 
 import granary.cli.terminal.CommonOptions;
-import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.UserFiles;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
@@ -24,9 +23,9 @@ final class DraftFiles {
     /**
      * Never overwrites a file, because the draft in it may have been signed, and be the only way to learn its outcome.
      */
-    static int create(CommonOptions common, Draft draft, Path file) {
+    static void create(CommonOptions common, Draft draft, Path file) {
         requireNew(file);
-        return replace(common, draft, file);
+        replace(common, draft, file);
     }
 
     static void requireNew(Path file) {
@@ -35,11 +34,10 @@ final class DraftFiles {
         }
     }
 
-    static int replace(CommonOptions common, Draft draft, Path file) {
+    static void replace(CommonOptions common, Draft draft, Path file) {
         write(draft, file);
         DraftSummary words = DraftSummary.of(draft, Set.of());
         common.print(words.toJson(), words.text() + "\n\nWritten to " + file + ". " + nextStep(draft, file));
-        return ExitCode.DONE;
     }
 
     static void write(Draft draft, Path file) {

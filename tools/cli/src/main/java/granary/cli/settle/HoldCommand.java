@@ -1,5 +1,7 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ReadOnlyCall;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.TextTable;
@@ -13,6 +15,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
+import granary.runtime.SetupException;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.concurrent.Callable;
@@ -47,7 +50,7 @@ public final class HoldCommand extends BaseCommand {
     private static final String HOLD = "The hold, as 'hold place' printed it.";
 
     @Command(name = "place", description = "Set an amount aside in one account for another. The payer signs.")
-    static final class Place extends BaseCommand implements Callable<Integer> {
+    static final class Place extends BaseCommand implements RepeatableCommand {
 
         @Option(names = "--from", required = true, paramLabel = "A", description = "The account in which it is held.")
         long from;
@@ -94,7 +97,7 @@ public final class HoldCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(common, _ -> {
                 ObjectNode hold = OperationSubmitter.operation("place-hold")
                         .put("from", from)
@@ -111,7 +114,7 @@ public final class HoldCommand extends BaseCommand {
     }
 
     @Command(name = "post", description = "Pay out some or all of a hold. Its poster signs. The rest stays held.")
-    static final class Post extends BaseCommand implements Callable<Integer> {
+    static final class Post extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "HOLD", description = HOLD)
         String id;
@@ -134,14 +137,14 @@ public final class HoldCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(common, context -> {
                 Hold hold = context.proofBundle().hold(HoldId.parse(id));
                 AssetId asset =
                         context.proofBundle().account(hold.terms().from()).asset();
                 int scale = context.proofBundle().scale(asset);
                 if (named == null && scale > 0 && amount != null && amount.matches("[0-9]{1,30}")) {
-                    throw sending.neverSendable(common, BareAmount.ambiguity(new BigInteger(amount), asset, scale));
+                    throw new SetupException(BareAmount.ambiguity(new BigInteger(amount), asset, scale));
                 }
                 // Nothing remains of a hold that has ended. Its full amount is asked for, so that the ledger's refusal
                 // says why.
@@ -157,7 +160,7 @@ public final class HoldCommand extends BaseCommand {
     }
 
     @Command(name = "release", description = "Give back what is left of a hold. Its releaser signs.")
-    static final class Release extends BaseCommand implements Callable<Integer> {
+    static final class Release extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "HOLD", description = HOLD)
         String id;
@@ -166,7 +169,7 @@ public final class HoldCommand extends BaseCommand {
         OperationSubmitter sending;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             return sending.run(
                     common, _ -> OperationSubmitter.operation("release-hold").put("hold", id));
         }

@@ -1,17 +1,17 @@
 package granary.cli.settle;
 
 import granary.backoffice.runs.RunLog;
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
+import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberOption;
 import granary.cli.terminal.BaseCommand;
-import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.ProgressPrinter;
-import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.keys.KeyView;
-import granary.client.keys.KeyedNote;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
@@ -29,12 +29,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,7 +52,7 @@ import picocli.CommandLine.Parameters;
             "",
             "If it is interrupted, run it again, at any time and from any of the member's folders."
         })
-final class ImportCommand extends BaseCommand implements Callable<Integer>, Resumable {
+final class ImportCommand extends BaseCommand implements RepeatableCommand {
     private static final String RUN_AGAIN = "Run this again: no balance is issued twice.";
 
     @Parameters(paramLabel = "FILE", description = "The accounts.")
@@ -77,54 +75,43 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
     @Mixin
     TimeoutOption timeout;
 
-    /** Any of the member's folders may have imported the file, and only the ledger can rule that out. */
     @Override
-    public boolean mayResume(Path dir) {
-        return true;
-    }
-
-    @Override
-    public Integer call() {
+    public Ending call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, member.orSelf(ledger))) {
-            int exitCode = run(ledger, session);
+            Ending ending = run(ledger, session);
             session.rememberOrWarn(session.client().floor(), common::progress);
-            return exitCode;
+            return ending;
         } catch (CompletionException e) {
             throw e.getCause() instanceof TimeoutException ? unanswered("No executor proved the accounts in time.") : e;
         }
     }
 
-    private int run(LedgerAccess ledger, ClientSession session) {
+    private Ending run(LedgerAccess ledger, ClientSession session) {
         int self = member.orSelf(ledger);
         var log =
                 new RunLog(session.paymentKeys(KeyLog.RUNS, timeout.duration(), common::progress), timeout.duration());
         var keys = new ImportKeys(ledger.paymentSecret(self));
-        KeyView first = log.viewNow();
-        boolean wasSent = first.find(keys.source(path)).isPresent();
-        common.sending().earlierTryMayHaveSent(wasSent);
+        var _ = log.viewNow();
         ProofBundle proofBundle = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
         var file = new ImportFile(
                 path, self, number -> Keyring.of(ledger.accountKey(number).publicKey()), proofBundle);
-        common.sending().earlierTryMayHaveSent(wasSent || file.rows().anyMatch(row -> keys.isImported(row, first)));
+
         Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(givenKeys));
         List<ImportRow> rows = file.remaining(
                 () -> importedIn(log.view(), keys), wallet, proofBundle, session.client(), timeout.duration());
         int before = file.size() - rows.size();
         if (onlyCheck || rows.isEmpty()) {
-            report(
-                    file,
-                    before,
-                    before,
+            common.print(
+                    counts(file, before, before),
                     rows.isEmpty()
                             ? "All %,d accounts were imported already, so nothing was signed.".formatted(before)
                             : "The file is sound. %,d of its %,d accounts remain to be imported."
                                     .formatted(rows.size(), file.size()));
-            return ExitCode.DONE;
+            return Ending.DONE;
         }
         common.progress("The file is sound. Accounts: %,d. Still to import: %,d.".formatted(file.size(), rows.size()));
-        common.sending().beginSending();
-        log.mark(Stream.of(keys.source(path)), KeyedNote.NO_CONTENT);
+
         return send(file, rows, log, new ImportSigner(self, ledger.clientKey(self), wallet, proofBundle, keys), ledger);
     }
 
@@ -133,7 +120,7 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
     }
 
     /** It signs no more once a transaction has not settled. */
-    private int send(ImportFile file, List<ImportRow> rows, RunLog log, ImportSigner signer, LedgerAccess ledger) {
+    private Ending send(ImportFile file, List<ImportRow> rows, RunLog log, ImportSigner signer, LedgerAccess ledger) {
         int before = file.size() - rows.size();
         var random = new SecureRandom();
         List<List<ImportRow>> groups = ImportSigner.groups(rows);
@@ -158,22 +145,18 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
                 refusal = Optional.of(explain(use.outcome(), groups.get(index), file));
             }
         }
-        if (imported < file.size()) {
-            common.progress("granary: "
-                    + refusal.orElseGet(() -> "the ledger did not answer in time. %s%n%s"
-                            .formatted(RUN_AGAIN, ClientSession.advice(ledger))));
+        String words = "%,d of %,d accounts are imported%s, with verified receipts."
+                .formatted(imported, file.size(), before == 0 ? "" : " (%,d of them earlier)".formatted(before));
+        if (refusal.isPresent()) {
+            throw new UnfinishedException(refusal.get(), counts(file, before, imported), words);
         }
-        report(
-                file,
-                before,
-                imported,
-                "%,d of %,d accounts are imported%s, with verified receipts."
-                        .formatted(
-                                imported, file.size(), before == 0 ? "" : " (%,d of them earlier)".formatted(before)));
+        common.print(counts(file, before, imported), words);
         if (imported == file.size()) {
-            return ExitCode.DONE;
+            return Ending.DONE;
         }
-        return refusal.isPresent() ? ExitCode.REFUSED : ExitCode.UNKNOWN;
+        common.progress("granary: the ledger did not answer in time. %s%n%s"
+                .formatted(RUN_AGAIN, ClientSession.advice(ledger)));
+        return Ending.UNKNOWN;
     }
 
     private static String explain(Outcome refusal, List<ImportRow> rows, ImportFile file) {
@@ -188,12 +171,12 @@ final class ImportCommand extends BaseCommand implements Callable<Integer>, Resu
                         RUN_AGAIN);
     }
 
-    private void report(ImportFile file, int before, int imported, String words) {
+    private static Map<String, Object> counts(ImportFile file, int before, int imported) {
         var json = new LinkedHashMap<String, Object>();
         json.put("rows", file.size());
         json.put("imported", imported);
         json.put("imported_before", before);
-        common.print(json, words);
+        return json;
     }
 
     private static TradeException unanswered(String what) {

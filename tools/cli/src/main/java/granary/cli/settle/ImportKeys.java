@@ -4,7 +4,6 @@ import granary.client.keys.KeyView;
 import granary.client.keys.PaymentSecret;
 import granary.member.accounts.ImportRow;
 import granary.protocol.keys.PaymentKey;
-import java.nio.file.Path;
 
 /**
  * The payment keys of imported accounts. The ledger opens a number only once, and that is what keeps a balance from being
@@ -18,10 +17,5 @@ record ImportKeys(PaymentSecret secret) {
 
     boolean isImported(ImportRow row, KeyView view) {
         return view.find(of(row)).isPresent();
-    }
-
-    /** It is used before anything is sent from the file. */
-    PaymentKey source(Path file) {
-        return secret.key("imported file", file.toAbsolutePath().normalize().toString());
     }
 }

@@ -1,11 +1,12 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.OptionalName;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.CommonOptions;
-import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
 import granary.client.trade.Draft;
@@ -23,8 +24,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,10 +39,18 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Signs and submits a command's one operation, or writes it as a draft. It holds the options that such commands share.
  */
-final class OperationSubmitter implements Resumable {
+final class OperationSubmitter implements OptionalName {
     /** A retry may differ in these options, since they do not change what is asked of the ledger. */
     private static final Set<String> INCIDENTAL =
             Set.of("--dir", "--json", "--id", "--timeout", "--receipt", "--executor");
+
+    /** A UUID, or most of one. */
+    private static final Pattern LIKE_AN_ID =
+            Pattern.compile("\\p{XDigit}{4}-\\p{XDigit}{4}-|-\\p{XDigit}{12}|\\p{XDigit}{30}");
+
+    /** A whole UUID of another version is no slip of the keyboard, and nothing can have been sent under it. */
+    private static final Pattern OTHER_UUID =
+            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-[0-68]\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}");
 
     /** The ledger, records, id and keys from which a command builds its operation. */
     record Context(LedgerAccess ledger, ProofBundle proofBundle, TransactionId id, KeyNames names) {}
@@ -75,36 +85,30 @@ final class OperationSubmitter implements Resumable {
     @Mixin
     private TimeoutOption timeout;
 
+    private boolean hasSent;
+
     static ObjectNode operation(String type) {
         return JsonNodeFactory.instance.objectNode().put("type", type);
     }
 
     @Override
-    public boolean mayResume(Path dir) {
-        return wellFormedId().filter(new SentOrders(dir)::mayHave).isPresent();
-    }
-
-    /** Any folder may have sent something under a given id, and this one's record of it may have been removed. */
-    @Override
-    public boolean mayResumeUnrecorded(Path dir) {
-        return draftFile == null && wellFormedId().isPresent();
-    }
-
-    /** Returns the error for an order that no try can have sent as it stands. Only this folder's record then counts. */
-    SetupException neverSendable(CommonOptions common, String why) {
-        common.sending().earlierTryMayHaveSent(mayResume(common.dir()));
-        return new SetupException(why);
+    public boolean mayBeNamed(List<String> misread) {
+        return hasSent
+                || Stream.concat(Stream.ofNullable(givenId), misread.stream())
+                        .anyMatch(word -> LIKE_AN_ID.matcher(word).find()
+                                && !OTHER_UUID.matcher(word).matches());
     }
 
     /** Submits or drafts an operation, which is given in the form that {@link OperationJson} reads. */
-    int run(CommonOptions common, Function<Context, ObjectNode> operation) {
+    Ending run(CommonOptions common, Function<Context, ObjectNode> operation) {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember())) {
             return run(common, ledger, session, operation);
         }
     }
 
-    int run(CommonOptions common, LedgerAccess ledger, ClientSession session, Function<Context, ObjectNode> operation) {
+    Ending run(
+            CommonOptions common, LedgerAccess ledger, ClientSession session, Function<Context, ObjectNode> operation) {
         if (draftFile == null) {
             return send(common, ledger, session, context -> signed(context, operation));
         }
@@ -112,17 +116,28 @@ final class OperationSubmitter implements Resumable {
             throw new SetupException("a draft has no receipt yet. Give --receipt to 'trade submit'");
         }
         var context = new Context(ledger, session.proofBundle(timeout.deadline()), id(ledger), new KeyNames(common));
-        return DraftFiles.create(common, draft(context, operation), draftFile);
+        DraftFiles.create(common, draft(context, operation), draftFile);
+        return Ending.DONE;
     }
 
-    int send(CommonOptions common, LedgerAccess ledger, ClientSession session, Function<Context, SignedOrder> make) {
+    Ending send(CommonOptions common, LedgerAccess ledger, ClientSession session, Function<Context, SignedOrder> make) {
         CommandDeadline deadline = timeout.deadline();
         TransactionId id = id(ledger);
-        requireSendable(common, id, ledger);
+
         var delivery = new OrderSubmitter(common, ledger, receiptFile, "repeat this command with --id " + id);
         var context = new Context(ledger, session.proofBundle(deadline), id, new KeyNames(common));
         try {
-            return delivery.send(sentOr(context, () -> make.apply(context)), session, deadline);
+            requireSendable(id.opensMillis(ledger.genesis().timing()), session, deadline);
+            var sent = new SentOrders(ledger.dir());
+            SignedOrder order = sent.keptOr(id, request(), () -> make.apply(context));
+            session.prepareToSend(order.transaction());
+            hasSent = true;
+            var rivals = new RivalCheck(session, deadline);
+            return delivery.send(
+                    order,
+                    session,
+                    deadline,
+                    refusal -> givenId == null || rivals.noneDidTheSame(refusal, sent.otherThan(request(), order)));
         } catch (TradeException e) {
             if (e.reason() == TradeException.Reason.UNANSWERED) {
                 return delivery.unanswered(id);
@@ -145,23 +160,6 @@ final class OperationSubmitter implements Resumable {
 
     List<Signer> givenKeys(KeyNames names) {
         return names.signers(keys);
-    }
-
-    /**
-     * Returns the stored order if this is a retry, and otherwise makes one. A different request under a stored id still
-     * goes to the ledger, which knows whether that id was used.
-     */
-    private SignedOrder sentOr(Context context, Supplier<SignedOrder> make) {
-        var sent = new SentOrders(context.ledger().dir());
-        Optional<SentOrders.Sent> earlier = sent.find(context.id());
-        if (earlier.isPresent() && earlier.get().request().equals(request())) {
-            return earlier.get().order();
-        }
-        SignedOrder order = make.get();
-        if (earlier.isEmpty()) {
-            sent.keep(request(), order);
-        }
-        return order;
     }
 
     private String request() {
@@ -191,17 +189,14 @@ final class OperationSubmitter implements Resumable {
                 : MalformedException.naming("--id", () -> TransactionId.parse(text));
     }
 
-    private void requireSendable(CommonOptions common, TransactionId id, LedgerAccess ledger) {
+    private void requireSendable(long opensMillis, ClientSession session, CommandDeadline deadline) {
         if (drafting.liesAhead()) {
             throw new SetupException(
                     "--at is for drafts. Add --draft FILE, and later: granary trade submit FILE --wait");
         }
-        if (id.opensMillis(ledger.genesis().timing())
-                > System.currentTimeMillis() + timeout.duration().toMillis()) {
-            throw neverSendable(
-                    common,
-                    "the id's time, %s, is in the future, so it cannot be sent yet"
-                            .formatted(Instant.ofEpochMilli(id.timeMillis())));
+        if (session.millisUntil(opensMillis, deadline) > timeout.duration().toMillis()) {
+            throw new SetupException(
+                    "the id's time is in the future, so it cannot be sent before " + Instant.ofEpochMilli(opensMillis));
         }
         if (receiptFile != null) {
             UserFiles.requireWritable(receiptFile);

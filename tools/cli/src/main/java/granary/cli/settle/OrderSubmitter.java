@@ -1,25 +1,25 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.ResultFile;
+import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.RememberedFloor;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.CommonOptions;
-import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
-import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
-import granary.runtime.disk.AtomicFile;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,46 +31,53 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record OrderSubmitter(
         CommonOptions common, LedgerAccess ledger, @Nullable Path receiptFile, String retry) {
-    int send(SignedOrder order, ClientSession session, CommandDeadline deadline) {
-        session.prepareToSend(order.transaction());
+    /** @param endsRequest whether a refusal of this transaction is also one of the request, which another may have carried out */
+    Ending send(
+            SignedOrder order, ClientSession session, CommandDeadline deadline, Predicate<Answer.Refused> endsRequest) {
         // The id is printed before the transaction is sent, so that a user who interrupts the command can still learn
         // the outcome.
         common.progress(announcement(order.transaction().key().id()));
-        common.sending().beginSending();
+
         Answer answer = session.submit(order.transaction(), deadline.remaining());
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
-            keep(order.transaction(), saved, session.epoch());
+            remember(saved.height());
             // A conflict that was never ordered has no place, and its receipt is that of the rival.
             (saved.proof().isOwn() ? json : json.putObject("rival"))
                     .put("height", saved.height())
                     .put("position", saved.position());
         }
-        if (answer instanceof Answer.Refused refused && !refused.outcome().usesId()) {
-            lines.add(
-                    "Another transaction under this id may have done the same. Find out before you try with a new id.");
-        }
+
         if (answer instanceof Answer.Settled) {
             order.sentences().forEach(sentence -> lines.add("  " + sentence));
             nameWhatWasMade(order.transaction(), json, lines);
         }
-        common.print(json, String.join("\n", lines));
-        return switch (answer) {
-            case Answer.Settled _ -> ExitCode.DONE;
-            case Answer.Refused _, Answer.Expired _ -> ExitCode.REFUSED;
-            case Answer.Invalid _ -> ExitCode.BAD_INPUT;
-            case Answer.Unknown _ -> ExitCode.UNKNOWN;
-        };
+        String words = String.join("\n", lines);
+        if (answer instanceof Answer.Saved saved) {
+            ResultFile.write(
+                    receiptFile,
+                    out -> out.write(new ReceiptFile(order.transaction(), saved.proof()).toJson(session.epoch())),
+                    json,
+                    words);
+        }
+        if (answer instanceof Answer.Refused refused && !endsRequest.test(refused)) {
+            throw new UnfinishedException(RivalCheck.DOUBT, json, words);
+        }
+        if (answer instanceof Answer.Invalid invalid) {
+            throw new UnfinishedException(invalid.fault().explanation(), json, words);
+        }
+        common.print(json, words);
+        return Ending.of(answer);
     }
 
     /** Reports an unknown outcome. This try sent nothing, but an earlier one with the same id may have. */
-    int unanswered(TransactionId id) {
+    Ending unanswered(TransactionId id) {
         common.print(
                 fields(id, "unknown"),
                 "unknown: the ledger did not answer in time. To go on, %s%n%s"
                         .formatted(retry, ClientSession.advice(ledger)));
-        return ExitCode.UNKNOWN;
+        return Ending.UNKNOWN;
     }
 
     /** Only the ledger's time counts, so a transaction whose window seems closed is submitted all the same. */
@@ -134,19 +141,12 @@ record OrderSubmitter(
         };
     }
 
-    /** The outcome is final whatever happens to these files, so a failure here must not look like a failed transaction. */
-    private void keep(Transaction transaction, Answer.Saved saved, Epoch known) {
+    /** The outcome is final whatever happens to the floor, so a failure here must not look like a failed transaction. */
+    private void remember(long height) {
         try {
-            new RememberedFloor(ledger.dir()).raise(saved.height());
+            new RememberedFloor(ledger.dir()).raise(height);
         } catch (SetupException e) {
             common.progress("granary: " + e.getMessage() + ". A later balance may be older than this transaction.");
-        }
-        try {
-            if (receiptFile != null) {
-                AtomicFile.write(receiptFile, new ReceiptFile(transaction, saved.proof()).toJson(known));
-            }
-        } catch (IOException e) {
-            common.progress("granary: cannot write the receipt: %s. To get it, %s".formatted(e, retry));
         }
     }
 }

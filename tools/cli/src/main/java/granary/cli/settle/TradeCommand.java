@@ -1,12 +1,13 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
-import granary.cli.terminal.Resumable;
 import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
@@ -17,7 +18,6 @@ import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
-import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -91,7 +91,8 @@ public final class TradeCommand extends BaseCommand {
                 List<Operation> operations = OperationJson.read(UserFiles.read(terms), proofBundle);
                 Draft draft =
                         drafting.draft(id, operations, proofBundle, ledger.wallet(), new KeyNames(common), List.of());
-                return DraftFiles.create(common, draft, out);
+                DraftFiles.create(common, draft, out);
+                return ExitCode.DONE;
             }
         }
     }
@@ -181,7 +182,7 @@ public final class TradeCommand extends BaseCommand {
     @Command(
             name = "submit",
             description = "Send a draft that all have signed. Anybody may, and again: it runs at most once.")
-    static final class Submit extends BaseCommand implements Callable<Integer>, Resumable {
+    static final class Submit extends BaseCommand implements RepeatableCommand {
         private static final long CLOCK_CHECK_MILLIS = 1000;
 
         @Parameters(paramLabel = "FILE", description = "The draft.")
@@ -199,42 +200,37 @@ public final class TradeCommand extends BaseCommand {
         @Mixin
         TimeoutOption timeout;
 
-        /** Anybody may have submitted a draft, and no folder has a record of that. */
         @Override
-        public boolean mayResume(Path dir) {
-            return true;
-        }
-
-        @Override
-        public Integer call() throws InterruptedException {
+        public Ending call() throws InterruptedException {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft draft = DraftFiles.read(file, ledger.epoch());
-                common.sending()
-                        .earlierTryMayHaveSent(
-                                draft.missing().isEmpty() && draft.opensMillis() <= System.currentTimeMillis());
                 SignedOrder order = SignedOrder.of(draft);
                 if (receiptFile != null) {
                     UserFiles.requireWritable(receiptFile);
                 }
-                awaitWindow(draft.opensMillis());
-                common.sending().earlierTryMayHaveSent(true);
+                session.prepareToSend(order.transaction());
+                awaitWindow(draft.opensMillis(), session);
+                CommandDeadline deadline = timeout.deadline();
+                var rivals = new RivalCheck(session, deadline);
                 return new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.")
-                        .send(order, session, timeout.deadline());
+                        .send(order, session, deadline, refusal -> rivals.noneDidTheSame(refusal, Optional.empty()));
             }
         }
 
         /** Waits in short sleeps, because the machine may be suspended or its clock set meanwhile. */
-        private void awaitWindow(long opensMillis) throws InterruptedException {
-            if (opensMillis > System.currentTimeMillis()) {
+        private void awaitWindow(long opensMillis, ClientSession session) throws InterruptedException {
+            long leftMillis = session.millisUntil(opensMillis, timeout.deadline());
+            if (leftMillis > 0) {
                 Instant opens = Instant.ofEpochMilli(opensMillis);
                 if (!patient) {
                     throw new SetupException("its window opens at " + opens + ". Submit it then, or add --wait");
                 }
                 common.progress("Waiting until " + opens + ".");
             }
-            while (opensMillis > System.currentTimeMillis()) {
-                Thread.sleep(Math.clamp(opensMillis - System.currentTimeMillis(), 1, CLOCK_CHECK_MILLIS));
+            long dueMillis = System.currentTimeMillis() + leftMillis;
+            while (dueMillis > System.currentTimeMillis()) {
+                Thread.sleep(Math.clamp(dueMillis - System.currentTimeMillis(), 1, CLOCK_CHECK_MILLIS));
             }
         }
     }
@@ -243,7 +239,7 @@ public final class TradeCommand extends BaseCommand {
             name = "renew",
             description =
                     "Give a draft a new window, to be signed again, once the ledger proves that the old one moved nothing.")
-    static final class Renew extends BaseCommand implements Callable<Integer> {
+    static final class Renew extends BaseCommand implements RepeatableCommand {
 
         @Parameters(paramLabel = "FILE", description = "The draft, which is replaced.")
         Path file;
@@ -259,21 +255,20 @@ public final class TradeCommand extends BaseCommand {
         TimeoutOption timeout;
 
         @Override
-        public Integer call() {
+        public Ending call() {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft old = DraftFiles.read(file, ledger.epoch());
                 TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens));
-                if (old.closesMillis() >= System.currentTimeMillis()) {
+                CommandDeadline deadline = timeout.deadline();
+                if (session.millisUntil(old.closesMillis() + 1, deadline) > 0) {
                     throw new SetupException("it can still run until %s, and with a second draft both might"
                             .formatted(Instant.ofEpochMilli(old.closesMillis())));
                 }
-                CommandDeadline deadline = timeout.deadline();
                 switch (session.outcome(old.key(), deadline.remaining())) {
                     case Answer.Refused refused
-                    when refused.outcome() == Outcome.CONFLICT ->
-                        throw new SetupException(
-                                "another transaction used its id, and may have done the same. Find out what it did");
+                    when !new RivalCheck(session, deadline).noneDidTheSame(refused, Optional.empty()) ->
+                        throw new SetupException(RivalCheck.DOUBT);
                     case Answer.Expired _, Answer.Refused _ -> {}
                     case Answer.Settled settled ->
                         throw new SetupException(
@@ -282,8 +277,9 @@ public final class TradeCommand extends BaseCommand {
                         throw new TradeException(
                                 TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
                 }
-                return DraftFiles.replace(
+                DraftFiles.replace(
                         common, Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()), file);
+                return Ending.DONE;
             }
         }
 

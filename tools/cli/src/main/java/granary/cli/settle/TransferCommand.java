@@ -1,5 +1,7 @@
 package granary.cli.settle;
 
+import granary.cli.ending.Ending;
+import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
@@ -26,7 +28,6 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,7 +46,7 @@ import tools.jackson.databind.node.ObjectNode;
             "",
             "A payee that holds another bank's money is paid by this folder's route. See: granary route --help"
         })
-public final class TransferCommand extends BaseCommand implements Callable<Integer> {
+public final class TransferCommand extends BaseCommand implements RepeatableCommand {
 
     @Option(names = "--from", required = true, paramLabel = "A", description = "The account that pays.")
     long from;
@@ -75,7 +76,7 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
     OperationSubmitter sending;
 
     @Override
-    public Integer call() {
+    public Ending call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.memberFor(from), this::mayAsk)) {
             if (executor != null && !ledger.epoch().execution().has(executor)) {
@@ -109,8 +110,7 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
         Optional<AssetId> held = asset == null ? assetOf(from, context.proofBundle()) : Optional.empty();
         int scale = held.map(context.proofBundle()::scale).orElse(0);
         if (scale > 0) {
-            throw sending.neverSendable(
-                    common, BareAmount.ambiguity(BigInteger.valueOf(minorUnits()), held.orElseThrow(), scale));
+            throw new SetupException(BareAmount.ambiguity(BigInteger.valueOf(minorUnits()), held.orElseThrow(), scale));
         }
         return context;
     }
@@ -120,11 +120,9 @@ public final class TransferCommand extends BaseCommand implements Callable<Integ
             return Long.parseLong(amount);
         } catch (NumberFormatException _) {
             if (amount.matches("[+-]?[0-9]+")) {
-                throw sending.neverSendable(
-                        common, "--amount is too large: the most is " + Long.MAX_VALUE + " minor units");
+                throw new SetupException("--amount is too large: the most is " + Long.MAX_VALUE + " minor units");
             }
-            throw sending.neverSendable(
-                    common,
+            throw new SetupException(
                     "--amount %s is not a whole number of minor units. For a decimal amount, give --asset too"
                             .formatted(SafeText.quoted(amount)));
         }

@@ -61,7 +61,7 @@ public final class PublicFiles {
 
     static void write(Path file, byte[] contents) {
         try {
-            AtomicFile.publish(file, contents);
+            AtomicFile.publish(AtomicFile.targetOf(file), contents);
         } catch (IOException e) {
             throw new SetupException("cannot write " + file + ": " + e, e);
         }

@@ -34,11 +34,7 @@ public final class CommonOptions {
             description = "Show this help.")
     boolean help;
 
-    private final SendingState sending = new SendingState();
-
-    public SendingState sending() {
-        return sending;
-    }
+    private boolean printed;
 
     public Path dir() {
         return givenDir().orElse(Path.of(".granary")).toAbsolutePath().normalize();
@@ -54,22 +50,26 @@ public final class CommonOptions {
 
     /** Prints the command's one result, as JSON if that was asked for, and otherwise as text. */
     public void print(Object result, String forPeople) {
-        PrintWriter out = command.commandLine().getOut();
-        out.println(json() ? JsonMapper.shared().writeValueAsString(result) : forPeople.stripTrailing());
-        out.flush();
+        printVerbatim((json() ? JsonMapper.shared().writeValueAsString(result) : forPeople.stripTrailing()) + "\n");
     }
 
     /** Prints a result that has only one form, such as a file. */
     public void printVerbatim(String text) {
-        PrintWriter out = command.commandLine().getOut();
-        out.print(text);
-        out.flush();
+        out().append(text).flush();
     }
 
     public void printVerbatim(AtomicFile.Text text) throws IOException {
-        PrintWriter out = command.commandLine().getOut();
-        text.writeTo(out);
-        out.flush();
+        text.writeTo(out());
+        out().flush();
+    }
+
+    public boolean hasPrinted() {
+        return printed;
+    }
+
+    private PrintWriter out() {
+        printed = true;
+        return command.commandLine().getOut();
     }
 
     public void progress(String news) {

@@ -5,7 +5,7 @@ public final class ExitCode {
     public static final int DONE = 0;
     /** The transaction was refused or expired, or a check failed. */
     public static final int REFUSED = 1;
-    /** The usage or the input was bad, and nothing of it has been sent. See {@link SendingState}. */
+    /** The usage or the input was bad, and no try of the request can have sent anything. */
     public static final int BAD_INPUT = 2;
     /** The outcome is unknown, or there is no quorum. */
     public static final int UNKNOWN = 3;

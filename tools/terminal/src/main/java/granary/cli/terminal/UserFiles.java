@@ -3,6 +3,7 @@ package granary.cli.terminal;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,14 @@ public final class UserFiles {
 
     public static void writeOrFail(Path file, AtomicFile.Text text) {
         try {
-            AtomicFile.write(file, text);
+            if (Files.exists(file) && !Files.isRegularFile(file)) {
+                // A pipe or a device must not be replaced.
+                try (Writer out = Files.newBufferedWriter(file)) {
+                    text.writeTo(out);
+                }
+            } else {
+                AtomicFile.replace(file, text);
+            }
         } catch (IOException e) {
             throw new SetupException("cannot write " + file + ": " + e, e);
         }
@@ -28,7 +36,12 @@ public final class UserFiles {
 
     /** Checks in advance a file that will be written only after something that cannot be undone. */
     public static void requireWritable(Path file) {
-        Path folder = file.toAbsolutePath().getParent();
+        Path folder;
+        try {
+            folder = AtomicFile.targetOf(file).toAbsolutePath().getParent();
+        } catch (IOException e) {
+            throw new SetupException("cannot write to " + file + ": " + e, e);
+        }
         boolean replaceable = Files.notExists(file) || Files.isRegularFile(file);
         if (!replaceable || folder == null || !Files.isDirectory(folder) || !Files.isWritable(folder)) {
             throw new SetupException("cannot write to " + file);

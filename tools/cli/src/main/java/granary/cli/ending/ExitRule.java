@@ -1,0 +1,113 @@
+package granary.cli.ending;
+
+import granary.cli.ending.CommandFailure.Kind;
+import granary.cli.terminal.CommonOptions;
+import granary.cli.terminal.ExitCode;
+import granary.protocol.genesis.OtherProtocolException;
+import granary.protocol.genesis.ReleaseTooOldException;
+import granary.runtime.NodeProcess;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Gives every command its exit code, however it ends. This is the only place that can say that nothing was sent. */
+public final class ExitRule {
+    private ExitRule() {}
+
+    /** Ends a command that has run to its end. */
+    public static int returned(int exitCode, CommandLine command) {
+        // Both of these swallow their errors.
+        if (command.getOut().checkError() || System.out.checkError()) {
+            command.getErr().println("granary: standard output could not be written, so it is incomplete.");
+            return ExitCode.UNKNOWN;
+        }
+        return command.getExecutionResult() instanceof Ending ending ? ending.exitCode() : exitCode;
+    }
+
+    /** Reports a foreseen error in one sentence. Any other gets a stack trace. */
+    public static int threw(Exception problem, CommandLine command) {
+        if (problem.getCause() instanceof ReleaseTooOldException tooOld) {
+            return threw(tooOld, command);
+        }
+        CommandFailure failure = CommandFailure.foreseen(problem).orElseGet(() -> {
+            problem.printStackTrace(command.getErr());
+            return new CommandFailure(problem.toString(), Kind.UNANSWERED);
+        });
+        CommonOptions.of(command.getCommandSpec()).ifPresent(common -> {
+            if (common.json() && !common.hasPrinted()) {
+                common.print(failure.toJson(), "");
+            } else if (problem instanceof UnfinishedException shown
+                    && !shown.forPeople().isEmpty()) {
+                common.print(shown.result(), shown.forPeople());
+            }
+        });
+        command.getErr().println("granary: " + failure.error());
+        if ((problem instanceof OtherProtocolException || problem instanceof ReleaseTooOldException)
+                && Set.of("run", "follow").contains(command.getCommandName())) {
+            // The units of these services do not start again after this code.
+            return NodeProcess.UNREADABLE_DATA;
+        }
+        return exitCode(failure, mayBeNamed(command, List.of()), command.getErr());
+    }
+
+    /** @param legible as much of the line as could be parsed with its mistakes overlooked */
+    public static int misread(ParameterException problem, ParseResult legible) {
+        CommandLine command = problem.getCommandLine();
+        List<String> words = legible.originalArgs();
+        var failure = new CommandFailure(inPlainWords(String.valueOf(problem.getMessage())), Kind.MISTAKE);
+        if (words.isEmpty()
+                || (words.getLast().equals(command.getCommandName())
+                        && !command.getSubcommands().isEmpty())) {
+            command.usage(command.getErr());
+        } else {
+            command.getErr().println("granary: " + failure.error());
+            UnmatchedArgumentException.printSuggestions(problem, command.getErr());
+            command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
+        }
+        if (words.contains("--json") || words.contains("--json=true")) {
+            command.getOut().append(failure.toJson() + "\n").flush();
+        }
+        List<CommandLine> reached = legible.asCommandLineList();
+        // A mistyped command may be any of its group, but a name needs a word of its own.
+        boolean hasRoomForAName = reached.getLast().getSubcommands().isEmpty()
+                || reached.stream()
+                                .mapToInt(one -> one.getUnmatchedArguments().size())
+                                .sum()
+                        > 1;
+        return exitCode(failure, hasRoomForAName && mayBeNamed(reached.getLast(), words), command.getErr());
+    }
+
+    private static int exitCode(CommandFailure failure, boolean mayBeNamed, PrintWriter err) {
+        if (!mayBeNamed) {
+            return failure.kind() == Kind.MISTAKE ? ExitCode.BAD_INPUT : ExitCode.UNKNOWN;
+        }
+        if (failure.kind() != Kind.UNANSWERED) {
+            err.println("granary: this try or another may have sent some or all of it, so do not pay by"
+                    + " other means. Put right what is wrong, and run this again, with --id if it printed one.");
+        }
+        return ExitCode.UNKNOWN;
+    }
+
+    private static boolean mayBeNamed(CommandLine command, List<String> misread) {
+        if (!(command.getCommand() instanceof NamedRequest)) {
+            return command.getSubcommands().values().stream().anyMatch(inner -> mayBeNamed(inner, misread));
+        }
+        return command.getCommandSpec().mixins().values().stream()
+                .map(CommandSpec::userObject)
+                .allMatch(options -> !(options instanceof OptionalName name) || name.mayBeNamed(misread));
+    }
+
+    /** Rewords picocli's messages, which speak of Java's types, and quote arguments that may hold a password. */
+    private static String inPlainWords(String complaint) {
+        return complaint
+                .replaceAll("(?is)(postgres(?:ql)?:|password=).*", "$1...")
+                .replaceFirst("('[+-]?[0-9]+') is not (a long|an int)$", "$1 is too large")
+                .replaceFirst("is not (a long|an int)$", "is not a whole number")
+                .replaceFirst("is not a double$", "is not a number");
+    }
+}
