@@ -100,9 +100,7 @@ public final class Gateway implements AutoCloseable {
             int maxConnections,
             Function<GranaryClient, KeyLedger> keyLedger) {
         OperatorToken operator = GatewayData.operatorToken(config);
-        DirectorySource directory = DirectorySource.besideGenesis(credentials.genesis(), credentials.genesisFile())
-                .keptIn(config.directory())
-                .withContacts(config.contacts());
+        DirectorySource directory = config.directorySource(credentials.genesis(), credentials.genesisFile());
         var client = GranaryClient.connect(runtime, directory, credentials.member(), credentials.clientKey());
         var _ = client.ended().exceptionally(failure -> {
             closed.completeExceptionally(failure);

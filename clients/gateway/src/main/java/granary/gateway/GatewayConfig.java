@@ -5,7 +5,9 @@ import granary.gateway.access.Permission;
 import granary.gateway.access.TokenStore;
 import granary.member.node.HostAndPort;
 import granary.member.node.TomlSettings;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.membership.Address;
+import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,6 +143,13 @@ public record GatewayConfig(
     /** Returns the file in which the gateway keeps the handovers and addresses that it learns. */
     public Path directory() {
         return data.resolve("directory");
+    }
+
+    /** All that the folder and its gateway know of where the nodes are. What is learnt is kept in the gateway's data. */
+    public DirectorySource directorySource(Genesis genesis, Path genesisFile) {
+        return DirectorySource.besideGenesis(genesis, genesisFile)
+                .keptIn(directory())
+                .withContacts(contacts);
     }
 
     public Path accessLog() {

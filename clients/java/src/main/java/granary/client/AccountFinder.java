@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -53,6 +54,7 @@ public final class AccountFinder {
     /** The single accounts that are read at once. */
     private static final int READS_AT_ONCE = 256;
 
+    private final Consumer<Duration> catchUp;
     private final BiFunction<Long, Duration, CompletableFuture<AccountReading>> readAccount;
     private final BiFunction<LeafRange, Duration, CompletableFuture<RangeReading>> readRange;
     private final Map<LeafRange, Integer> singleReads = new ConcurrentHashMap<>();
@@ -61,12 +63,14 @@ public final class AccountFinder {
     private final Map<Long, LeafRange> located = new ConcurrentHashMap<>();
 
     public AccountFinder(GranaryClient client) {
-        this(client::account, client::read);
+        this(timeout -> client.caughtUp(timeout).join(), client.atFloor()::account, client.atFloor()::read);
     }
 
     AccountFinder(
+            Consumer<Duration> catchUp,
             BiFunction<Long, Duration, CompletableFuture<AccountReading>> readAccount,
             BiFunction<LeafRange, Duration, CompletableFuture<RangeReading>> readRange) {
+        this.catchUp = catchUp;
         this.readAccount = readAccount;
         this.readRange = readRange;
     }
@@ -78,6 +82,7 @@ public final class AccountFinder {
      * @throws java.util.concurrent.CompletionException if a read timed out
      */
     public Map<Long, Account> find(Collection<Long> numbers, Supplier<Duration> timeout) {
+        catchUp.accept(timeout.get());
         var wanted = new HashSet<>(numbers);
         var found = new HashMap<Long, Account>();
         ObjLongConsumer<Account> keep = (account, _) -> {
@@ -124,6 +129,7 @@ public final class AccountFinder {
         if (numbers.size() <= (long) ranges * WORTH_A_RANGE) {
             return find(numbers, timeout).keySet();
         }
+        catchUp.accept(timeout.get());
         return IntStream.range(0, ranges)
                 .mapToObj(index -> new LeafRange(RANGE_LEVEL, index))
                 .gather(Gatherers.windowFixed(RANGES_AT_ONCE))
@@ -144,6 +150,9 @@ public final class AccountFinder {
             Predicate<Long> isKnown,
             Supplier<Duration> timeout,
             ObjLongConsumer<Account> proven) {
+        if (!numbers.stream().allMatch(isKnown)) {
+            catchUp.accept(timeout.get());
+        }
         for (Iterator<Long> rest = shuffled(new HashSet<>(numbers)).iterator(); rest.hasNext(); ) {
             var crowded = new ArrayList<LeafRange>();
             for (LeafRange range : readSingly(nextRound(rest, isKnown), timeout, proven)) {

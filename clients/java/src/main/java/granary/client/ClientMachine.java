@@ -45,6 +45,7 @@ import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.LaneShared;
 import granary.protocol.message.StorageMessage.LaneSuspended;
 import granary.protocol.message.StorageMessage.PiecesWanted;
+import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.Machine;
@@ -61,6 +62,7 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -177,7 +179,7 @@ public final class ClientMachine implements Machine {
         keyLogServers = new IndexerClient(epoch, member, host, peerHealth, FIRST_KEY_LOG_REQUEST);
         keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
-        present = new PresentHeight(verifier, host, responseVerifier, peerHealth, floor);
+        present = new PresentHeight(epoch, host.clock(), host.network(), floor, reads::fetchSeal);
         refusals = new RefusalReader(epoch, host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
         epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
@@ -281,6 +283,16 @@ public final class ClientMachine implements Machine {
         calls.read(timeoutMillis, answer, (millis, done) -> present.raiseFloor(millis, done));
     }
 
+    /** Raises the floor to the present, and then makes the read with the time that is left. If there is none, it runs the other action. */
+    void atPresent(long timeoutMillis, LongConsumer read, Runnable unanswered) {
+        Clock clock = lifelongHost.clock();
+        long beganMillis = clock.steadyMillis();
+        raiseFloorToPresent(
+                timeoutMillis,
+                raised -> raised.ifPresentOrElse(
+                        _ -> read.accept(timeoutMillis - (clock.steadyMillis() - beganMillis)), unanswered));
+    }
+
     /** Restores the floor that the same reader had reached in an earlier process. */
     public void raiseFloor(long height) {
         calls.restoreFloor(height);
@@ -330,7 +342,7 @@ public final class ClientMachine implements Machine {
             peerHealth.disconnected(node);
             if (node.layer() == Layer.STORAGE) {
                 sender.disconnected(node, outbox.launched());
-            } else {
+            } else if (node.layer() == Layer.EXECUTION) {
                 outbox.launched().forEach(parcel -> receiptWatcher.disconnected(parcel, node));
                 reads.disconnected(node);
                 indexers.disconnected(node);

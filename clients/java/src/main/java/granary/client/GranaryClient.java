@@ -7,7 +7,6 @@ import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
 import granary.client.answer.WholeStateReading;
-import granary.client.peer.ExecutorSelector;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
@@ -50,6 +49,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -65,20 +65,39 @@ public final class GranaryClient implements AutoCloseable {
 
     private final HostedClient<ClientMachine> hosted;
     private final AtomicReference<Verifier> newest;
-    private final AtomicLong floor = new AtomicLong();
-    private final AtomicLong freshReads = new AtomicLong();
+    private final AtomicLong floor;
+    private final AtomicLong freshReads;
 
     /** Each open call has an action here, which ends the call if the machine stops first. */
-    private final Set<Runnable> endings = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> endings;
 
-    private final ThrottledLog log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
+    private final ThrottledLog log;
 
     /** What the machine thought of the wall clock when a call last failed, or at any read since. */
-    private volatile Optional<String> clockDoubt = Optional.empty();
+    private final AtomicReference<@Nullable String> clockDoubt;
+
+    private final boolean readsPresent;
 
     private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest) {
         this.newest = newest;
         this.hosted = hosted;
+        floor = new AtomicLong();
+        freshReads = new AtomicLong();
+        endings = ConcurrentHashMap.newKeySet();
+        log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
+        clockDoubt = new AtomicReference<>();
+        readsPresent = true;
+    }
+
+    private GranaryClient(GranaryClient viewed) {
+        newest = viewed.newest;
+        hosted = viewed.hosted;
+        floor = viewed.floor;
+        freshReads = viewed.freshReads;
+        endings = viewed.endings;
+        log = viewed.log;
+        clockDoubt = viewed.clockDoubt;
+        readsPresent = false;
     }
 
     /**
@@ -89,7 +108,7 @@ public final class GranaryClient implements AutoCloseable {
         return connect(runtime, verifier, member, clientKey, node -> node.layer() != Layer.ORDERING);
     }
 
-    /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. */
+    /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. Unless it dials as many executors as saving needs, it can read only {@link #atFloor}. */
     public static GranaryClient connect(
             ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
         return connect(runtime, DirectorySource.of(Directory.of(verifier)), member, clientKey, dialed);
@@ -117,9 +136,9 @@ public final class GranaryClient implements AutoCloseable {
         return client;
     }
 
-    /** Returns the disperser and the two executors that a member asks first, which suffice while nothing fails. */
+    /** Returns the executors, and the disperser that a member asks first, which suffice while nothing fails. */
     public static Set<NodeId> firstChoices(Epoch epoch, int member) {
-        var nodes = new TreeSet<>(ExecutorSelector.order(epoch, member).subList(0, 2));
+        var nodes = new TreeSet<>(epoch.execution().nodes());
         nodes.addAll(
                 epoch.disperserOf(member).map(List::of).orElse(epoch.storage().nodes()));
         return nodes;
@@ -162,7 +181,18 @@ public final class GranaryClient implements AutoCloseable {
         return future;
     }
 
-    /** Reads neighbouring records at or above the {@link #floor}. Fails with a {@link TimeoutException} if no executor proves it in time. */
+    /**
+     * Returns a view of this client whose reads reflect only what it has itself seen saved or read. They are for the later steps of a
+     * task whose first read has found the present, and need only one executor. Closing either closes both.
+     */
+    public GranaryClient atFloor() {
+        return new GranaryClient(this);
+    }
+
+    /**
+     * Reads neighbouring records, which reflect all that anybody had seen saved when the call began. Fails with a
+     * {@link TimeoutException} unless as many executors answer as saving needs, and one proves it in time.
+     */
     public CompletableFuture<RangeReading> read(LeafRange range, Duration timeout) {
         return fresh(timeout, (machine, millis, answer) -> machine.read(range, millis, answer));
     }
@@ -217,7 +247,7 @@ public final class GranaryClient implements AutoCloseable {
             throw new IllegalArgumentException("there is no cursor " + cursor + " in a feed of member " + member);
         }
         long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
-        return proven(timeout, (machine, millis, answer) -> machine.feed(member, cursor, waitMillis, millis, answer));
+        return reading(timeout, (machine, millis, answer) -> machine.feed(member, cursor, waitMillis, millis, answer));
     }
 
     /**
@@ -243,7 +273,7 @@ public final class GranaryClient implements AutoCloseable {
         if (fromMillis < 0 || fromMillis > toMillis) {
             throw new IllegalArgumentException("there is no period from " + fromMillis + " to " + toMillis);
         }
-        return proven(
+        return reading(
                 timeout,
                 (machine, millis, answer) -> machine.statement(
                         account,
@@ -300,11 +330,18 @@ public final class GranaryClient implements AutoCloseable {
     }
 
     /**
-     * Raises the floor above all that anybody has seen saved so far, and returns it. A process that has no floor of its
-     * own calls this before its first read. It times out unless as many executors answer as saving needs.
+     * Raises the floor above all that anybody has seen saved so far, and returns it. Every read but {@link #keyLog}
+     * begins with this. It times out unless as many executors answer as saving needs.
      */
     public CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
         return proven(timeout, ClientMachine::raiseFloorToPresent);
+    }
+
+    /** Returns {@link #atFloor} once this client's floor is as high as a read would make it, so that a task of many reads waits only once. */
+    public CompletableFuture<GranaryClient> caughtUp(Duration timeout) {
+        return readsPresent
+                ? raiseFloorToPresent(timeout).thenApply(_ -> atFloor())
+                : CompletableFuture.completedFuture(this);
     }
 
     /** Restores the floor that the same reader had reached in an earlier process. It binds every later read. */
@@ -317,7 +354,7 @@ public final class GranaryClient implements AutoCloseable {
     public Optional<String> obstacle() {
         return ProtocolVersions.obstacleIn(directory().epoch())
                 .or(hosted.otherReleases()::explanation)
-                .or(() -> clockDoubt);
+                .or(() -> Optional.ofNullable(clockDoubt.get()));
     }
 
     /**
@@ -360,12 +397,18 @@ public final class GranaryClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> fresh(Duration timeout, Call<Optional<T>> call) {
-        return proven(
+        return reading(
                 timeout,
                 (machine, millis, answer) -> call.make(machine, millis, found -> {
                     found.ifPresent(_ -> freshReads.incrementAndGet());
                     answer.accept(found);
                 }));
+    }
+
+    private <T> CompletableFuture<T> reading(Duration timeout, Call<Optional<T>> call) {
+        Call<Optional<T>> atPresent = (machine, millis, answer) -> machine.atPresent(
+                millis, left -> call.make(machine, left, answer), () -> answer.accept(Optional.empty()));
+        return proven(timeout, readsPresent ? atPresent : call);
     }
 
     private <T> CompletableFuture<T> proven(Duration timeout, Call<Optional<T>> call) {
@@ -379,7 +422,7 @@ public final class GranaryClient implements AutoCloseable {
         ask(
                 unanswered,
                 machine -> call.make(machine, timeoutMillis, answer -> {
-                    if (answer.isEmpty() || clockDoubt.isPresent()) {
+                    if (answer.isEmpty() || clockDoubt.get() != null) {
                         checkClock(machine);
                     }
                     finish(machine, unanswered, () -> complete.accept(answer));
@@ -389,8 +432,9 @@ public final class GranaryClient implements AutoCloseable {
 
     /** An answer has no room for a reason, so the log gets it too. */
     private void checkClock(ClientMachine machine) {
-        clockDoubt = machine.clockDoubt();
-        clockDoubt.ifPresent(doubt -> log.warn("clock", () -> doubt));
+        Optional<String> doubt = machine.clockDoubt();
+        clockDoubt.set(doubt.orElse(null));
+        doubt.ifPresent(words -> log.warn("clock", () -> words));
     }
 
     private void ask(Runnable ending, Consumer<ClientMachine> query) {

@@ -33,7 +33,7 @@ class AccountFinderTest {
     private static final Supplier<Duration> TIMEOUT = () -> Duration.ofSeconds(1);
     private static final Seal SEAL = SampleGenesis.unsignedSeal(1, new StateSummary(SLOTS, Hash.ZERO, Hash.ZERO));
 
-    private final AccountFinder finder = new AccountFinder(this::readAccount, this::readRange);
+    private final AccountFinder finder = new AccountFinder(_ -> {}, this::readAccount, this::readRange);
     private int singleReads;
     private int rangeReads;
 

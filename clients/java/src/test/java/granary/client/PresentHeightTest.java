@@ -3,6 +3,8 @@ package granary.client;
 import static granary.client.SampleGenesis.GENESIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.peer.Floor;
+import granary.client.read.PresentHeight;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
@@ -10,8 +12,12 @@ import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.message.ChainMessage.TipRequest;
+import java.util.ArrayList;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +25,10 @@ import org.junit.jupiter.api.Test;
 /** Block 90 is saved, so nine logs have it. Four of those nine lie, and the four other executors lag. */
 class PresentHeightTest {
     private final ScriptedExecutors executors = new ScriptedExecutors(SampleGenesis.VERIFIER);
+    private final Floor floor = new Floor();
+    private final PresentHeight present = new PresentHeight(GENESIS, executors, executors, floor, this::fetchSeal);
+    private final Set<Long> rounds = new TreeSet<>();
+    private IntToLongFunction delayMillis = _ -> 1;
 
     @Test
     void oneHonestLogAmongTheFirstNineAnswersIsEnough() {
@@ -49,11 +59,43 @@ class PresentHeightTest {
         assertThat(present(_ -> nonce -> tip(40, 21).apply(nonce - 1))).isEmpty();
     }
 
+    @Test
+    void norWhileTheOthersThatCouldStandInForItAreSlow() {
+        delayMillis = executor -> executor < 9 ? 1 : 2000;
+
+        assertThat(present(executor -> tip(executor == 0 ? 1_000_000 : 90, 21))).contains(90L);
+    }
+
+    @Test
+    void callersThatComeDuringARoundShareTheNext() {
+        var floors = new ArrayList<Optional<Long>>();
+        IntStream.range(0, 100).forEach(_ -> present.raiseFloor(ScriptedExecutors.TIMEOUT_MILLIS, floors::add));
+
+        assertThat(present(_ -> tip(90, 21))).contains(90L);
+        assertThat(floors).hasSize(100).containsOnly(Optional.of(90L));
+        assertThat(rounds).hasSize(2);
+    }
+
     private Optional<Long> present(IntFunction<LongFunction<Tip>> tips) {
         return executors.answerTo(
-                (client, answer) -> client.raiseFloorToPresent(ScriptedExecutors.TIMEOUT_MILLIS, answer),
-                (executor, message) -> Optional.ofNullable(tips.apply(executor.index()))
-                        .ifPresent(tip -> executors.say(executor, tip.apply(((TipRequest) message).nonce()))));
+                (_, answer) -> present.raiseFloor(ScriptedExecutors.TIMEOUT_MILLIS, answer), (executor, message) -> {
+                    long nonce = ((TipRequest) message).nonce();
+                    rounds.add(nonce);
+                    Optional.ofNullable(tips.apply(executor.index()))
+                            .ifPresent(tip -> executors.after(
+                                    delayMillis.applyAsLong(executor.index()),
+                                    () -> present.reply(executor, tip.apply(nonce))));
+                });
+    }
+
+    /** Gives the lowest seal that was asked for, if there is one. */
+    private void fetchSeal(long height, Runnable ended) {
+        if (height <= 90) {
+            executors.after(1, () -> {
+                floor.raise(height);
+                ended.run();
+            });
+        }
     }
 
     private static LongFunction<Tip> tip(long height, int voters) {

@@ -165,6 +165,26 @@ class EpochLinksTest {
     }
 
     @Test
+    void aClientLearnsFromAnOrdererWhereItsNodeHasMoved() {
+        NodeId orderer = NodeId.ordering(0);
+        DirectorySource moved = startMoved();
+        net.start(net.identity(orderer), moved, net.dataDir(orderer), DataFolder::open);
+
+        Probe client = net.client(net.genesis, Loopback.member(0), SEAT);
+
+        await(() -> client.connected.contains(SEAT));
+    }
+
+    @Test
+    void aClientLearnsOfAMoveFromAnotherInItsProcess() {
+        Probe client = net.client(net.genesis, Loopback.member(0), SEAT);
+
+        var _ = net.client(startMoved(), Loopback.member(0), STAYER);
+
+        assertThat(client.nextConnected()).isEqualTo(SEAT);
+    }
+
+    @Test
     void aNewcomerRefusesItsLeaversData() {
         NodeHost.createData(net.genesis, SEAT, net.dataDir(SEAT));
 
@@ -217,6 +237,13 @@ class EpochLinksTest {
     private static void keepSending(Probe client) {
         IntStream.range(0, 8).forEach(_ -> client.host.network().send(STAYER, FETCH));
         client.host.clock().after(1, () -> keepSending(client));
+    }
+
+    private DirectorySource startMoved() {
+        var moved = DirectorySource.of(
+                DirectorySource.of(net.genesis).directory().with(address(Loopback.key(SEAT), 1, net.sparePort(1))));
+        net.start(net.identity(SEAT), moved, net.dataDir(SEAT), DataFolder::open);
+        return moved;
     }
 
     private Loopback.Node replace() {

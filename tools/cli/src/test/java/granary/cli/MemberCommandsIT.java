@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
 import granary.client.GranaryClient;
+import granary.client.peer.ExecutorSelector;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NodeProgram;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.evidence.Evidence;
-import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
@@ -161,9 +161,7 @@ class MemberCommandsIT {
 
     @Test
     void commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown() throws IOException {
-        List<NodeId> dialled = GranaryClient.firstChoices(network.genesis(), 9).stream()
-                .filter(node -> node.layer() == Layer.EXECUTION)
-                .toList();
+        List<NodeId> dialled = ExecutorSelector.order(network.genesis(), 9).subList(0, 2);
         // Saving needs three of the four, so the second is down only for the command, which dials the first one's port.
         String genesis = Files.readString(network.genesisFile());
         String misled = genesis.replace(portOf(dialled.getLast()), portOf(dialled.getFirst()));

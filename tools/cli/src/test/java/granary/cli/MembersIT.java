@@ -49,12 +49,22 @@ class MembersIT {
             granary.offline("amend --rekey-member 45").wasBadInput("no member", "0 to 44");
             granary.offline("amend --remove 44").wasBadInput("cannot be removed");
 
+            Terminal unaware;
+            try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
+                unaware = Terminal.ofMember(dir.resolve("unaware"), network, 8);
+            }
             List<JsonNode> pids = granary.offline("status").done().get("nodes").findValues("pid");
             granary.offline("amend --admit Orchard --observer Auditor=" + auditorsKey)
                     .done();
             assertThat(granary.offline("status").done().get("nodes").findValues("pid"))
                     .as("no node restarts")
                     .isEqualTo(pids);
+            Files.writeString(
+                    unaware.dir().resolve("terms.json"),
+                    "[{'type': 'open-account', 'member': 45, 'asset': 'UNIT@0', 'keys': ['%s']}]"
+                            .formatted(auditorsKey)
+                            .replace('\'', '"'));
+            unaware.run("trade draft ~/terms.json --out ~/draft.json").done();
 
             assertThat(granary.run("account open --member Orchard --asset UNIT@0")
                             .done()
@@ -102,10 +112,23 @@ class MembersIT {
             assertThat(balance(auditor, own)).isEqualTo(47);
             anObserverOnlyReads(auditor);
 
+            String place = "hold place --from %d --to 190 --amount 1 --asset UNIT@0 --poster 190 --releaser 190"
+                    .formatted(FIRST_ACCOUNT);
+            String hold = granary.run(place).done().at("/holds/0").stringValue();
+            granary.run("account open --member Orchard --asset UNIT@0 --draft ~/open.json")
+                    .done();
+            granary.offline("trade sign ~/open.json --yes").done();
+            JsonNode opened = granary.run("trade submit ~/open.json").done();
+
             granary.offline("amend --remove Orchard --remove Auditor").done();
 
             assertThat(List.of(auditor, orchard))
                     .allMatch(gone -> gone.offline("balance 0 --timeout 3").exitCode() == ExitCode.UNKNOWN);
+            assertThat(granary.run("trade submit ~/open.json").done()).isEqualTo(opened);
+            granary.run("hold release " + hold).done();
+            granary.run("hold release "
+                            + granary.run(place).done().at("/holds/0").stringValue())
+                    .done();
             granary.run("transfer --from %d --to 190 --amount 40", FIRST_ACCOUNT)
                     .done();
         }
@@ -155,7 +178,12 @@ class MembersIT {
         Path secret = member.dir().resolve(PaymentSecret.FILE);
         Path kept = Files.move(secret, dir.resolve("kept"));
         member.run("pay ~/a.csv").wasStoppedInDoubt(PaymentSecret.FILE);
+        Files.delete(member.dir().resolve("directory"));
         member.offline("gateway run").wasBadInput(PaymentSecret.FILE);
+        assertThat(member.dir().resolve("directory"))
+                .as("which a gateway's unit may not write")
+                .doesNotExist();
+        member.offline("charter fetch").done();
         member.offline("charter rekey").wasBadInput(PaymentSecret.FILE);
         other.offline("charter rekey").done();
         Files.move(other.dir().resolve(PaymentSecret.FILE), secret);

@@ -9,6 +9,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +52,7 @@ class StaleExecutorsIT {
     }
 
     @Test
-    void aFolderThatWasRestoredStillReflectsTheTransferThatItReported(@TempDir Path dir) throws IOException {
+    void everyReaderReflectsATransferThatARestoredFolderReported(@TempDir Path dir) throws IOException {
         var granary = new Terminal(dir);
         JsonNode status = granary.offline("up --liars --accounts 100").done();
         try (LocalNetwork network = LocalNetwork.open(dir);
@@ -66,6 +67,21 @@ class StaleExecutorsIT {
 
             Files.write(dir.resolve("floor"), copy);
 
+            try (var runtime = new ClientRuntime(1)) {
+                var stranger = GranaryClient.connect(
+                        runtime,
+                        DirectorySource.of(network.genesis()),
+                        0,
+                        network.keys().memberClient(0));
+                assertThat(stranger.account(PAYEE, TIMEOUT)
+                                .join()
+                                .account()
+                                .orElseThrow()
+                                .balance())
+                        .isEqualTo(1_000_005);
+            }
+            assertThat(gateway.balance(PAYEE)).isEqualTo("1000005");
+
             assertThat(granary.run("balance %d", PAYEE).done().get("balance").asLong())
                     .isEqualTo(1_000_005);
         } finally {
@@ -77,8 +93,9 @@ class StaleExecutorsIT {
     private static void awaitStaleAnswer(LocalNetwork network, NodeId liar, GatewayCaller gateway) {
         var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
         try (var runtime = new ClientRuntime(1)) {
-            var client =
-                    GranaryClient.connect(runtime, verifier, 0, network.keys().memberClient(0), liar::equals);
+            var client = GranaryClient.connect(
+                            runtime, verifier, 0, network.keys().memberClient(0), liar::equals)
+                    .atFloor();
             long height;
             do {
                 height = client.account(PAYEE, TIMEOUT).join().height();

@@ -24,7 +24,7 @@ final class FeedReader {
     private record Denomination(AssetId asset, int scale) {}
 
     private final Genesis genesis;
-    private final GranaryClient client;
+    private volatile GranaryClient client;
     private final int member;
     private final Duration timeout;
     private final AccountFinder finder;
@@ -37,10 +37,12 @@ final class FeedReader {
         this.client = client;
         this.member = member;
         this.timeout = timeout;
-        finder = new AccountFinder(client);
+        finder = new AccountFinder(client.atFloor());
     }
 
     FeedRows page(long cursor) {
+        // A page that waits for news needs no round of its own, once the first has found the present.
+        client = client.caughtUp(timeout).join();
         FeedPage page = client.feed(member, cursor, WAIT_FOR_NEWS, timeout).join();
         List<Entry> entries = page.entries();
         Map<Long, Denomination> denominations = denominationsOf(entries);

@@ -31,7 +31,7 @@ public final class AccountCache {
 
     public AccountCache(GranaryClient client) {
         this.client = client;
-        finder = new AccountFinder(client);
+        finder = new AccountFinder(client.atFloor());
     }
 
     Optional<AssetId> find(long number) {

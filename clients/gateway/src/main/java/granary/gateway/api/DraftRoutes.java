@@ -79,7 +79,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
      * Restricts the proofs to the token's accounts, because a draft shows the balance of every account that it names.
      */
     private static ProofBundle visibleTo(TokenGrant grant, ProofBundle whole) {
-        return new ProofBundle(whole::epoch, key -> {
+        return new ProofBundle(whole.genesis(), whole::epoch, key -> {
             if (key instanceof RecordKey.OfAccount(long number)) {
                 grant.requireAccount(number);
             }

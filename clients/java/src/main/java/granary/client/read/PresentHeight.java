@@ -1,45 +1,41 @@
 package granary.client.read;
 
 import granary.client.peer.Backoff;
-import granary.client.peer.DecodedSize;
 import granary.client.peer.Floor;
-import granary.client.peer.PeerHealth;
-import granary.client.peer.ResponseVerifier;
-import granary.protocol.chain.BlockHeader;
-import granary.protocol.chain.VoteCertificate;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Tip;
-import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.port.Clock;
-import granary.protocol.port.Host;
-import granary.protocol.verify.Fault;
-import granary.protocol.verify.Rejected;
-import granary.protocol.verify.Verifier;
+import granary.protocol.port.Network;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * Raises the floor above all that anybody has seen saved, with no memory and no clock. A saved block is in the logs of
- * n − f executors, so an honest one of those is among any n − f that name their last block. A block counts only with
- * its finalization, but it may be of a branch that was given up. So a floor that few come near waits briefly for further
- * answers, and the lowest n − f are taken.
+ * n − f executors, so an honest one of those is among any n − f that name their last block. A round therefore ends once
+ * the floor has reached what any n − f have named.
  *
- * <p>One round of questions is open at a time. A caller that comes during a round waits for the next.
+ * <p>Only a verified seal raises the floor. A named height is never believed, so an executor that names one which will
+ * never be sealed does no more harm than a silent one.
+ *
+ * <p>Callers that come while a round lacks answers share the next round.
  */
 public final class PresentHeight {
     /** The first wait before an executor is asked again for its last block. */
     private static final long REPEAT_MILLIS = 500;
 
-    /** Honest logs that follow the chain differ by less. */
-    private static final long NEAR_BLOCKS = 4;
-
-    /** How long a floor that few come near waits for further answers. */
-    private static final long FURTHER_ANSWERS_MILLIS = 500;
+    /** Fetches a seal at or above a height, which raises the floor, and then runs the action. It also runs that if it gives up. */
+    public interface SealSource {
+        void fetch(long height, Runnable ended);
+    }
 
     private static final class Caller {
         private final Consumer<Optional<Long>> answer;
@@ -50,45 +46,53 @@ public final class PresentHeight {
         }
     }
 
-    private final Verifier verifier;
-    private final Committee executors;
-    private final Host host;
-    private final ResponseVerifier checks;
-    private final PeerHealth peerHealth;
-    private final Floor floor;
-    private final List<Caller> inRound = new ArrayList<>();
-    private final List<Caller> waiting = new ArrayList<>();
+    private static final class Round {
+        private final Set<Caller> callers = new LinkedHashSet<>();
 
-    /** The height that each executor has named in this round. */
-    private final Map<NodeId, Long> named = new TreeMap<>();
+        /** The lowest height that each executor has named, in this round or a later one. */
+        private final Map<NodeId, Long> named = new TreeMap<>();
+
+        /** Returns the highest of so many of the lowest heights. */
+        long lowest(int answers) {
+            return named.values().stream().sorted().toList().get(answers - 1);
+        }
+    }
+
+    private final Committee executors;
+    private final Clock clock;
+    private final Network network;
+    private final Floor floor;
+    private final SealSource seals;
+
+    /** The rounds that have been asked and still have callers, by their nonces. */
+    private final NavigableMap<Long, Round> open = new TreeMap<>();
 
     /** By executor, the requests that it has not answered. A late answer to one of those is not held against it. */
     private final long[] owed;
 
-    private long round;
-    private long provenHeight;
+    private Round next = new Round();
+    private long nonce;
+    private boolean isFetching;
     private Clock.Timer repeat = Clock.Timer.NONE;
-    private Clock.Timer furtherAnswers = Clock.Timer.NONE;
 
-    public PresentHeight(Verifier verifier, Host host, ResponseVerifier checks, PeerHealth peerHealth, Floor floor) {
-        this.verifier = verifier;
-        this.host = host;
-        this.checks = checks;
-        this.peerHealth = peerHealth;
+    public PresentHeight(Epoch epoch, Clock clock, Network network, Floor floor, SealSource seals) {
+        this.clock = clock;
+        this.network = network;
         this.floor = floor;
-        executors = verifier.epoch().execution();
-        round = RequestNumbers.firstIn(verifier.epoch());
+        this.seals = seals;
+        executors = epoch.execution();
+        nonce = RequestNumbers.firstIn(epoch);
         owed = new long[executors.size()];
     }
 
     /** The answer is the new floor, or empty if too few executors answered in time. */
     public void raiseFloor(long timeoutMillis, Consumer<Optional<Long>> answer) {
         var caller = new Caller(answer);
-        waiting.add(caller);
-        caller.deadline = host.clock().after(timeoutMillis, () -> {
-            inRound.remove(caller);
-            waiting.remove(caller);
-            beginIfIdle();
+        Round round = next;
+        round.callers.add(caller);
+        caller.deadline = clock.after(timeoutMillis, () -> {
+            round.callers.remove(caller);
+            advance();
             answer.accept(Optional.empty());
         });
         beginIfIdle();
@@ -96,89 +100,80 @@ public final class PresentHeight {
 
     public void reply(NodeId executor, Tip tip) {
         if (owed[executor.index()] == 0) {
-            host.network().unwanted(executor);
+            network.unwanted(executor);
             return;
         }
         owed[executor.index()]--;
-        VoteCertificate finalization = tip.finalization();
-        BlockHeader header = tip.header();
-        if (finalization == null || header.height() <= provenHeight) {
-            count(executor, tip.nonce(), finalization == null ? 0 : header.height());
-            return;
+        for (Round round : open.headMap(tip.nonce(), true).values()) {
+            round.named.merge(executor, tip.header().height(), Math::min);
         }
-        checks.run(
-                executor,
-                DecodedSize.of(finalization),
-                () -> tip.nonce() == round,
-                () -> verifier.ordering().finalized(header, finalization),
-                verdict -> {
-                    if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
-                        peerHealth.ban(executor, fault);
-                    } else {
-                        provenHeight = Math.max(provenHeight, header.height());
-                        count(executor, tip.nonce(), header.height());
-                    }
-                });
+        advance();
     }
 
     public void connected(NodeId executor) {
         send(executor);
     }
 
-    private void count(NodeId executor, long nonce, long height) {
-        if (nonce != round || inRound.isEmpty() || named.putIfAbsent(executor, height) != null) {
-            return;
+    private void advance() {
+        var served = new ArrayList<Caller>();
+        for (Round round : open.values()) {
+            if (round.named.values().stream()
+                            .filter(height -> height <= floor.height())
+                            .count()
+                    >= executors.liveQuorum()) {
+                served.addAll(round.callers);
+                round.callers.clear();
+            }
         }
-        int needed = executors.liveQuorum();
-        if (named.size() < needed) {
-            return;
-        }
-        if (named.size() == executors.size() || lowest(needed) - lowest(needed - executors.faults()) <= NEAR_BLOCKS) {
-            endRound();
-        } else if (named.size() == needed) {
-            furtherAnswers = host.clock().after(FURTHER_ANSWERS_MILLIS, this::endRound);
-        }
-    }
-
-    /** Returns the highest of so many of the lowest heights. */
-    private long lowest(int answers) {
-        return named.values().stream().sorted().toList().get(answers - 1);
-    }
-
-    private void endRound() {
-        floor.raise(lowest(executors.liveQuorum()));
-        List<Caller> served = List.copyOf(inRound);
-        inRound.clear();
+        open.values().removeIf(round -> round.callers.isEmpty());
         beginIfIdle();
+        fetchSeal();
         for (Caller caller : served) {
             caller.deadline.cancel();
             caller.answer.accept(Optional.of(floor.height()));
         }
     }
 
+    /** Asks only for a height that an honest executor has reached, or else for the next. */
+    private void fetchSeal() {
+        if (isFetching || open.isEmpty() || !isAnswered(open.firstEntry().getValue())) {
+            return;
+        }
+        Round oldest = open.firstEntry().getValue();
+        isFetching = true;
+        seals.fetch(Math.max(floor.height() + 1, oldest.lowest(oldest.named.size() - executors.faults())), () -> {
+            isFetching = false;
+            advance();
+        });
+    }
+
+    private boolean isAnswered(Round round) {
+        return round.named.size() >= executors.liveQuorum();
+    }
+
     private void beginIfIdle() {
-        if (inRound.isEmpty()) {
+        if (!next.callers.isEmpty()
+                && (open.isEmpty() || isAnswered(open.lastEntry().getValue()))) {
+            open.put(++nonce, next);
+            next = new Round();
             repeat.cancel();
-            furtherAnswers.cancel();
-            round++;
-            named.clear();
-            inRound.addAll(waiting);
-            waiting.clear();
             ask(0);
         }
     }
 
     private void ask(int tries) {
-        if (!inRound.isEmpty()) {
+        if (!open.isEmpty()) {
             executors.nodes().forEach(this::send);
-            repeat = host.clock().after(Backoff.millisAfter(REPEAT_MILLIS, tries), () -> ask(tries + 1));
+            repeat = clock.after(Backoff.millisAfter(REPEAT_MILLIS, tries), () -> ask(tries + 1));
         }
     }
 
     private void send(NodeId executor) {
-        if (!inRound.isEmpty() && !named.containsKey(executor) && host.network().isConnected(executor)) {
+        if (!open.isEmpty()
+                && !open.lastEntry().getValue().named.containsKey(executor)
+                && network.isConnected(executor)) {
             owed[executor.index()]++;
-            host.network().send(executor, new TipRequest(round));
+            network.send(executor, new ChainMessage.TipRequest(nonce));
         }
     }
 }

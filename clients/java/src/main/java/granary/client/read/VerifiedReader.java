@@ -10,6 +10,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
+import granary.protocol.register.LeafRange;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verified;
@@ -171,7 +172,17 @@ public final class VerifiedReader {
     /** The answer is empty if no executor proved one in time. */
     public <R extends ClientMessage.Reply, T> void ask(
             ReadQuery<R, T> query, long timeoutMillis, Consumer<Optional<T>> answer) {
-        var read = new Open<>(query, nextRequest++, floor.height(), host.clock().steadyMillis(), answer);
+        ask(query, floor.height(), timeoutMillis, answer);
+    }
+
+    /** Serves as a {@link PresentHeight.SealSource}. */
+    public void fetchSeal(long height, Runnable ended) {
+        ask(new RangeQuery(LeafRange.of(0)), height, MAX_SEAL_AGE_MILLIS, _ -> ended.run());
+    }
+
+    private <R extends ClientMessage.Reply, T> void ask(
+            ReadQuery<R, T> query, long floorHeight, long timeoutMillis, Consumer<Optional<T>> answer) {
+        var read = new Open<>(query, nextRequest++, floorHeight, host.clock().steadyMillis(), answer);
         read.deadline = host.clock().after(timeoutMillis, () -> finish(read, Optional.empty()));
         queued.add(read);
         askQueued();

@@ -33,16 +33,39 @@ public final class ProofBundle {
         RecordProof record(RecordKey key);
     }
 
+    /** Finds the present once, before the first record or the epoch is asked for. */
+    private static final class PresentRecords implements Source {
+        private final Supplier<Duration> timeLeft;
+        private GranaryClient client;
+
+        PresentRecords(GranaryClient client, Supplier<Duration> timeLeft) {
+            this.client = client;
+            this.timeLeft = timeLeft;
+        }
+
+        GranaryClient reader() {
+            client = await(client.caughtUp(timeLeft.get()));
+            return client;
+        }
+
+        @Override
+        public RecordProof record(RecordKey key) {
+            return await(reader().record(key, timeLeft.get())).proof();
+        }
+    }
+
+    private final Genesis genesis;
     private final Supplier<Epoch> known;
     private final Source source;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
 
     public ProofBundle(Epoch known, Source source) {
-        this(() -> known, source);
+        this(known.genesis(), () -> known, source);
     }
 
     /** @param known gives an epoch that is no older than any proof which the source has returned */
-    public ProofBundle(Supplier<Epoch> known, Source source) {
+    public ProofBundle(Genesis genesis, Supplier<Epoch> known, Source source) {
+        this.genesis = genesis;
         this.known = known;
         this.source = source;
     }
@@ -57,14 +80,17 @@ public final class ProofBundle {
         if (!genesis.network().equals(client.epoch().network())) {
             throw new IllegalArgumentException("the client is of another network");
         }
-        return new ProofBundle(
-                client::epoch, key -> await(client.record(key, timeLeft.get())).proof());
+        var present = new PresentRecords(client, timeLeft);
+        return new ProofBundle(genesis, () -> present.reader().epoch(), present);
     }
 
-    /** Makes a bundle that has these verified proofs and can fetch no more. */
+    /** Makes a bundle that has these verified proofs and can fetch no more. Its epoch is theirs, whatever charters have followed. */
     static ProofBundle of(Epoch known, List<RecordProof> records) {
         return new ProofBundle(
-                known,
+                known.at(records.stream()
+                        .mapToLong(proof -> proof.seal().epoch())
+                        .max()
+                        .orElse(known.number())),
                 key -> records.stream()
                         .filter(proof -> proof.key().equals(key))
                         .findFirst()
@@ -75,7 +101,7 @@ public final class ProofBundle {
     }
 
     public Genesis genesis() {
-        return epoch().genesis();
+        return genesis;
     }
 
     /** The newest epoch that the proofs may be of. */
@@ -127,7 +153,7 @@ public final class ProofBundle {
 
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */
     ProofBundle extract() {
-        return new ProofBundle(known, this::proofOf);
+        return new ProofBundle(genesis, known, this::proofOf);
     }
 
     Collection<RecordProof> recordProofs() {

@@ -88,7 +88,7 @@ final class RequiredSigners {
                         ? List.of(account(number), memberOf(number))
                         : List.of(account(number));
             case Operation.PlaceHold terms ->
-                isNamed(memberOf(terms.from()))
+                isMemberNamed(terms.from())
                         ? List.of(account(terms.from()), memberOf(terms.from()))
                         : List.of(account(terms.from()));
             case Operation.PostHold(HoldId id, var _) ->
@@ -101,12 +101,21 @@ final class RequiredSigners {
     private List<Party> releasing(Operation.PlaceHold terms) {
         Party releaser = account(terms.releaser());
         Party payee = account(terms.to());
-        Party member = memberOf(terms.from());
-        if (isNamed(member)) {
+        if (isMemberNamed(terms.from())) {
             return List.of(
-                    isNamed(payee) && !releaser.keys().isSatisfiedBy(List.copyOf(named)) ? payee : releaser, member);
+                    isNamed(payee) && !releaser.keys().isSatisfiedBy(List.copyOf(named)) ? payee : releaser,
+                    memberOf(terms.from()));
         }
-        return statusOf(terms.releaser()) == AccountStatus.OPEN ? List.of(releaser) : List.of(releaser, member);
+        return statusOf(terms.releaser()) == AccountStatus.OPEN
+                ? List.of(releaser)
+                : List.of(releaser, memberOf(terms.from()));
+    }
+
+    /** A member that has been removed has no key to name. */
+    private boolean isMemberNamed(long account) {
+        Member member =
+                referenced.epoch().members().get(referenced.account(account).member());
+        return member.hasClientKey() && named.contains(member.clientKey());
     }
 
     private boolean isNamed(Party party) {

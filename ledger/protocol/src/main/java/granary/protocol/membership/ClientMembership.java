@@ -25,10 +25,10 @@ public final class ClientMembership extends MembershipMachine {
         requireVersionOf(epoch());
     }
 
-    /** Takes a directory that another client of this process has verified, if it is of this network and of a later epoch. */
+    /** Takes a directory that another client of this process has verified, if it is of this network. Nodes also move within an epoch. */
     public void offer(Directory other) {
         Epoch known = newest().epoch();
-        if (other.epoch().network().equals(known.network()) && other.epoch().number() > known.number()) {
+        if (other.epoch().network().equals(known.network()) && other.epoch().number() >= known.number()) {
             learn(newest().with(other.verifier()).with(other.contents()));
         }
     }

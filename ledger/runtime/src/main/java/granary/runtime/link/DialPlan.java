@@ -1,8 +1,10 @@
 package granary.runtime.link;
 
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Guest;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Outsider;
 import granary.protocol.genesis.Role;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides whom to dial, as the directory changes. Besides keeping up its own links, it now and then tries an address that should
@@ -83,18 +86,30 @@ final class DialPlan {
                 .toList();
         List<PublicKey> missing =
                 seated.stream().filter(key -> !links.hasLastingLinkTo(key)).toList();
-        tryOneOf(missing.stream()
-                .filter(key -> !links.roster().dials(key))
-                .flatMap(key ->
+        tryOneOf(addressesOf(missing.stream().filter(key -> !links.roster().dials(key))));
+        if (3 * missing.size() > seated.size()) {
+            contacts.forEach(address -> tryOnce(new DialTarget(null, address, Persistence.ONCE)));
+            tryOneOf(addressesOfGoneFounders());
+            tryOneOf(addressesOf(unwantedKeys()));
+        }
+    }
+
+    /** Any node can tell where the others are. But a client that has chosen among the executors takes answers from no other. */
+    private Stream<PublicKey> unwantedKeys() {
+        Epoch epoch = directory().epoch();
+        boolean hasChosen = epoch.execution().nodes().stream().anyMatch(wanted);
+        return epoch.terms().seated().stream()
+                .filter(node -> !wanted.test(node) && !(hasChosen && node.layer() == Layer.EXECUTION))
+                .map(epoch::keyOf);
+    }
+
+    private List<DialTarget> addressesOf(Stream<PublicKey> keys) {
+        return keys.flatMap(key ->
                         directory()
                                 .addressOf(key)
                                 .map(address -> new DialTarget(key, address, Persistence.ONCE))
                                 .stream())
-                .toList());
-        if (3 * missing.size() > seated.size()) {
-            contacts.forEach(address -> tryOnce(new DialTarget(null, address, Persistence.ONCE)));
-            tryOneOf(addressesOfGoneFounders());
-        }
+                .toList();
     }
 
     /** A directory that was fetched only in part may have no address at all. */

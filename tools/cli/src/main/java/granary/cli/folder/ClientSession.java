@@ -50,15 +50,15 @@ public final class ClientSession implements AutoCloseable {
     private final LedgerAccess ledger;
     private final Verifier verifier;
     private final int member;
-    private final Predicate<NodeId> allowed;
+    private final Optional<NodeId> giverOfReceipts;
     private final RememberedFloor floor;
     private final ClientRuntime runtime;
     private final Map<KeyLog, PaymentKeys> keyLogs = new EnumMap<>(KeyLog.class);
     private long floorHeight;
     private boolean warned;
 
-    /** The folder may be a copy, which has lost the floor's later rises. So the executors are asked for one too. */
-    private volatile boolean floorIsPresent = true;
+    /** A command's reads reflect what was saved when it began, so it finds the present only once. */
+    private volatile boolean floorIsPresent;
 
     private @Nullable GranaryClient nearby;
     private @Nullable GranaryClient everywhere;
@@ -68,13 +68,12 @@ public final class ClientSession implements AutoCloseable {
     }
 
     public ClientSession(LedgerAccess ledger, int member) {
-        this(ledger, member, _ -> true);
-        floorIsPresent = false;
+        this(ledger, member, Optional.empty());
     }
 
-    /** Makes a session that dials only the nodes that are allowed, and whose reads only prepare a transaction. */
-    public ClientSession(LedgerAccess ledger, int member, Predicate<NodeId> allowed) {
-        this.allowed = allowed;
+    /** @param giverOfReceipts the only executor from which {@link #submit} takes an answer */
+    public ClientSession(LedgerAccess ledger, int member, Optional<NodeId> giverOfReceipts) {
+        this.giverOfReceipts = giverOfReceipts;
         this.ledger = ledger;
         this.member = member;
         verifier = ledger.verifier();
@@ -109,7 +108,12 @@ public final class ClientSession implements AutoCloseable {
 
     /** Submits a transaction. The caller raises the floor, because it must report the outcome even if that fails. */
     public Answer submit(Transaction transaction, Duration timeout) {
-        return answer(transaction.key(), timeout, (client, left) -> client.submit(transaction, left));
+        return giverOfReceipts
+                .map(only -> connect(node -> node.layer() == Layer.STORAGE || node.equals(only))
+                        .submit(transaction, timeout)
+                        .join())
+                .orElseGet(
+                        () -> answer(transaction.key(), timeout, (client, left) -> client.submit(transaction, left)));
     }
 
     /** Queries a transaction's outcome without sending it. */
@@ -127,7 +131,9 @@ public final class ClientSession implements AutoCloseable {
     public <T> Optional<T> read(Duration timeout, Query<T> query) {
         Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
         floorIsPresent = floorIsPresent || raiseFloorToPresent(timeout);
-        Optional<T> answer = floorIsPresent ? askOnce(timeLeft.get(), query) : Optional.empty();
+        Optional<T> answer = floorIsPresent
+                ? askOnce(timeLeft.get(), (client, left) -> query.send(client.atFloor(), left))
+                : Optional.empty();
         answer.ifPresentOrElse(_ -> remember(highestSeen()), this::requireCurrentRelease);
         return answer;
     }
@@ -169,9 +175,18 @@ public final class ClientSession implements AutoCloseable {
                 .orElseGet(ledger::epoch);
     }
 
+    /** The epoch that the ledger had reached when the command began, or a later one. */
+    public Epoch presentEpoch(CommandDeadline deadline) {
+        if (!floorIsPresent) {
+            var _ = proven(deadline, GranaryClient::caughtUp);
+        }
+        return epoch();
+    }
+
     public ProofBundle proofBundle(CommandDeadline deadline) {
         return new ProofBundle(
-                this::epoch,
+                ledger.genesis(),
+                () -> presentEpoch(deadline),
                 key -> proven(deadline, (client, left) -> client.record(key, left))
                         .proof());
     }
@@ -287,8 +302,8 @@ public final class ClientSession implements AutoCloseable {
         }
         if (nearby == null) {
             Set<NodeId> first = GranaryClient.firstChoices(ledger.epoch(), member);
-            boolean needsAllExecutors = !floorIsPresent;
-            nearby = connect(node -> first.contains(node) || (needsAllExecutors && node.layer() == Layer.EXECUTION));
+
+            nearby = connect(node -> first.contains(node) || node.layer() == Layer.EXECUTION);
         }
         return nearby;
     }
@@ -302,8 +317,7 @@ public final class ClientSession implements AutoCloseable {
     }
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
-        var client = GranaryClient.connect(
-                runtime, ledger.directorySource(), member, ledger.clientKey(member), dialed.and(allowed));
+        var client = GranaryClient.connect(runtime, ledger.directorySource(), member, ledger.clientKey(member), dialed);
         client.raiseFloor(Math.max(floorHeight, highestSeen()));
         return client;
     }

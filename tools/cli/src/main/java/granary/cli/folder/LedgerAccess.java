@@ -3,6 +3,7 @@ package granary.cli.folder;
 import granary.client.keys.Claimant;
 import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
+import granary.gateway.GatewayConfig;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NodeReport;
 import granary.member.ceremony.MemberFolder;
@@ -38,8 +39,13 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
             throw new SetupException("--contact is for a member's folder, and " + dir + " is not one");
         }
         return MemberFolder.exists(dir)
-                ? new MemberLedgerAccess(MemberFolder.open(dir), contacts)
+                ? MemberLedgerAccess.ofCommand(MemberFolder.open(dir), contacts)
                 : new DemoLedgerAccess(LocalNetwork.open(dir));
+    }
+
+    /** Opens the folder for its gateway, which may write only its own data. */
+    static LedgerAccess openAsGateway(Path dir, GatewayConfig config) {
+        return MemberFolder.exists(dir) ? MemberLedgerAccess.ofGateway(MemberFolder.open(dir), config) : open(dir);
     }
 
     Path dir();

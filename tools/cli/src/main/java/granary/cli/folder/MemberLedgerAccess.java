@@ -3,6 +3,9 @@ package granary.cli.folder;
 import granary.client.keys.PaymentSecret;
 import granary.client.sign.Wallet;
 import granary.client.trade.SafeText;
+import granary.client.trade.TradeException;
+import granary.gateway.GatewayConfig;
+import granary.gateway.GatewayData;
 import granary.localnet.NodeReport;
 import granary.member.ceremony.MemberFolder;
 import granary.member.charter.NewestDirectory;
@@ -31,6 +34,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Access to a network that a ceremony founded, with one member's keys. This folder runs none of its nodes. */
@@ -48,23 +52,58 @@ final class MemberLedgerAccess implements LedgerAccess {
     private @Nullable ClientRuntime runtime;
     private @Nullable OperatorClient operator;
 
-    MemberLedgerAccess(MemberFolder folder, List<Address> contacts) {
+    private MemberLedgerAccess(MemberFolder folder, DirectorySource known) {
         this.folder = folder;
-        genesis = folder.genesis();
-        known = DirectorySource.besideGenesis(genesis, folder.genesisFile()).withContacts(contacts);
+        this.known = known;
+        genesis = known.directory().epoch().genesis();
         try {
-            self = folder.numberIn(folder.wasNamedBy(epoch()) ? epoch() : newestEpoch());
+            if (!folder.wasNamedBy(epoch())) {
+                var _ = NewestDirectory.askedOf(operator(), STATUS_TIMEOUT);
+            }
+            self = folder.numberIn(epoch());
         } catch (SetupException e) {
             close();
             throw e;
         }
     }
 
+    static MemberLedgerAccess ofGateway(MemberFolder folder, GatewayConfig config) {
+        DirectorySource known = config.directorySource(folder.genesis(), folder.genesisFile());
+        // This makes the data folder private, before the directory is kept in it.
+        var _ = GatewayData.tokens(config);
+        return new MemberLedgerAccess(folder, known);
+    }
+
+    /** A command knows every address that the folder's gateway does, and keeps what it learns beside genesis. */
+    static MemberLedgerAccess ofCommand(MemberFolder folder, List<Address> contacts) {
+        Genesis genesis = folder.genesis();
+        DirectorySource known;
+        try {
+            known = GatewayConfig.of(folder.dir()).directorySource(genesis, folder.genesisFile());
+        } catch (SetupException _) {
+            // The gateway's files may be another user's, or be wrong, which the gateway reports.
+            known = DirectorySource.besideGenesis(genesis, folder.genesisFile());
+        }
+        return new MemberLedgerAccess(
+                folder,
+                new DirectorySource(
+                        known.directory(),
+                        Optional.of(DirectoryFile.beside(folder.genesisFile())),
+                        Stream.concat(contacts.stream(), known.contacts().stream())
+                                .toList()));
+    }
+
+    @Override
+    public DirectorySource directorySource() {
+        return new DirectorySource(directory(), known.file(), known.contacts());
+    }
+
     @Override
     public Epoch newestEpoch() {
-        NewestDirectory.askedOf(operator(), STATUS_TIMEOUT)
-                .ifPresent(newest -> DirectoryFile.write(DirectoryFile.beside(genesisFile()), newest));
-        return epoch();
+        return NewestDirectory.askedOf(operator(), STATUS_TIMEOUT)
+                .orElseThrow(() -> new TradeException(
+                        TradeException.Reason.UNANSWERED, "no node answered. " + ClientSession.advice(this)))
+                .epoch();
     }
 
     @Override

@@ -78,7 +78,7 @@ public final class GatewayCommand extends BaseCommand {
         public Integer call() {
             GatewayConfig settings = GatewayConfig.of(common.dir());
             GatewayConfig config = listen == null ? settings : settings.listeningAt(HostAndPort.parse(listen));
-            try (Gateway gateway = Gateway.start(config, credentials())) {
+            try (Gateway gateway = Gateway.start(config, credentials(config))) {
                 Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
                 common.progress("The gateway is at %s://%s. Its token is in %s."
                         .formatted(config.scheme(), config.listen(), config.tokenFile()));
@@ -106,9 +106,9 @@ public final class GatewayCommand extends BaseCommand {
             }
         }
 
-        private Credentials credentials() {
+        private Credentials credentials(GatewayConfig config) {
             unlockKeys();
-            try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+            try (LedgerAccess ledger = LedgerAccess.openAsGateway(common.dir(), config)) {
                 int member = ledger.defaultMember();
                 return new Credentials(
                         ledger.genesis(),

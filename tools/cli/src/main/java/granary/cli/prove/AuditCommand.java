@@ -88,6 +88,7 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
 
     private int audit(LedgerAccess ledger, AuditStart start, Optional<Attestation> end, Duration timeout)
             throws InterruptedException, TimeoutException {
+        var _ = ledger.newestEpoch();
         var nodes = new NodeQueries(ledger.operator(), ledger.verifier());
         try (var runtime = new ClientRuntime(Runtime.getRuntime().availableProcessors());
                 var audit = new Audit(runtime, ledger.clientKey(ledger.defaultMember()), nodes, start, timeout)) {

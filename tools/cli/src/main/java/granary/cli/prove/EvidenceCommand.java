@@ -88,8 +88,8 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
     private static int gather(CommonOptions common, @Nullable Path folder) {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
             var heard = new ArrayList<NodeId>();
+            Epoch epoch = ledger.newestEpoch();
             Collection<EvidenceFile> files = ask(ledger, heard::add);
-            Epoch epoch = ledger.epoch();
             List<NodeId> seated = epoch.terms().seated();
             List<NodeId> silent =
                     seated.stream().filter(node -> !heard.contains(node)).toList();

@@ -78,11 +78,11 @@ public final class TransferCommand extends BaseCommand implements RepeatableComm
     @Override
     public Ending call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
-                var session = new ClientSession(ledger, ledger.memberFor(from), this::mayAsk)) {
-            if (executor != null && !ledger.epoch().execution().has(executor)) {
-                throw new SetupException("--executor must be between 0 and "
-                        + (ledger.epoch().execution().size() - 1));
-            }
+                var session = new ClientSession(
+                        ledger,
+                        ledger.memberFor(from),
+                        Optional.ofNullable(executor).map(index -> executorNumbered(index, ledger)))) {
+
             if (sending.isDrafting()) {
                 return sending.run(
                         common,
@@ -102,8 +102,12 @@ public final class TransferCommand extends BaseCommand implements RepeatableComm
         }
     }
 
-    private boolean mayAsk(NodeId node) {
-        return executor == null || node.layer() != Layer.EXECUTION || node.index() == executor;
+    private static NodeId executorNumbered(int index, LedgerAccess ledger) {
+        if (!ledger.newestEpoch().execution().has(index)) {
+            throw new SetupException("--executor must be between 0 and "
+                    + (ledger.epoch().execution().size() - 1));
+        }
+        return new NodeId(Layer.EXECUTION, index);
     }
 
     private OperationSubmitter.Context requireUnit(OperationSubmitter.Context context) {
