@@ -53,4 +53,16 @@ class GranaryClientTest {
         assertThatThrownBy(read::join).hasCauseInstanceOf(TimeoutException.class);
         assertThat(client.submit(transfer, Duration.ofDays(1)).join()).isInstanceOf(Answer.Unknown.class);
     }
+
+    @Test
+    void aClientOnAClosedRuntimeEndsItsCalls() {
+        runtime.close();
+
+        var late =
+                GranaryClient.connect(runtime, SampleGenesis.VERIFIER, 0, SampleGenesis.signer("client"), _ -> false);
+
+        assertThat(late.submit(transfer, Duration.ofDays(1)))
+                .succeedsWithin(Duration.ofSeconds(60))
+                .isInstanceOf(Answer.Unknown.class);
+    }
 }

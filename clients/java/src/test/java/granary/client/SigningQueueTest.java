@@ -10,11 +10,16 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Verdict;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SigningQueueTest {
     private static final Signer FARMER = SampleGenesis.signer("farmer");
@@ -30,6 +35,25 @@ class SigningQueueTest {
         assertThat(sign(queue, 300, _ -> List.of(FARMER)))
                 .allMatch(signed -> signed.bytes().length() == 500);
         assertThat(queue.signaturesMade()).isEqualTo(300);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRejectedTaskFailsItsRequestAndNoLaterOne(SigningMode mode) {
+        var isFull = new AtomicBoolean(true);
+        var queue = new SigningQueue(SampleGenesis.GENESIS, mode, 0, task -> {
+            if (isFull.getAndSet(false)) {
+                throw new RejectedExecutionException();
+            }
+            task.run();
+        });
+        TransactionBody body = SampleGenesis.transfer(1, List.of(FARMER));
+
+        assertThat(queue.sign(body, FARMER))
+                .failsWithin(Duration.ofSeconds(30))
+                .withThrowableThat()
+                .withCauseInstanceOf(RejectedExecutionException.class);
+        assertThat(queue.sign(body, FARMER)).succeedsWithin(Duration.ofSeconds(30));
     }
 
     @Test

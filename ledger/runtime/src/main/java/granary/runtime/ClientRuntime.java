@@ -10,6 +10,7 @@ import io.netty.channel.EventLoopGroup;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -21,12 +22,14 @@ public final class ClientRuntime implements AutoCloseable {
     private final EventLoopGroup loops;
     private final WorkerPools pools;
     private final Set<HostedClient<?>> clients;
+    private final AtomicBoolean closed;
     private final ClientHooks hooks;
 
     public ClientRuntime(int threads) {
         loops = Transport.eventLoops("client", threads);
         pools = WorkerPools.forClients(threads);
         clients = ConcurrentHashMap.newKeySet();
+        closed = new AtomicBoolean();
         hooks = ClientHooks.NONE;
         SignatureWarmUp.start();
     }
@@ -35,6 +38,7 @@ public final class ClientRuntime implements AutoCloseable {
         loops = shared.loops;
         pools = shared.pools;
         clients = shared.clients;
+        closed = shared.closed;
         this.hooks = hooks;
     }
 
@@ -61,12 +65,16 @@ public final class ClientRuntime implements AutoCloseable {
         var _ = client.ended().whenComplete((_, _) -> clients.remove(client));
         client.begin(dialed, factory, () -> clients.forEach(other -> other.learnFrom(client)));
         clients.forEach(client::learnFrom);
+        if (closed.get()) {
+            client.close();
+        }
         return client;
     }
 
-    /** Closes the runtime and all its clients. */
+    /** Closes the runtime and all its clients, including any that are made later. */
     @Override
     public void close() {
+        closed.set(true);
         clients.forEach(HostedClient::close);
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).addListener(_ -> pools.close());
     }

@@ -20,6 +20,7 @@ import io.netty.channel.EventLoop;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -122,20 +123,26 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
         if (!ending.compareAndSet(false, true)) {
             return;
         }
-        loop.execute(() -> {
-            links.close();
-            if (failure == null) {
-                ended.complete(null);
-            } else if (failure instanceof ReleaseTooOldException) {
-                LOG.error("a client stops, because {}", failure.getMessage());
-                ended.completeExceptionally(failure);
-            } else {
-                LOG.error(
-                        "a client stops, because it can no longer trust its own state. Keep this log for a report, and restart the program",
-                        failure);
-                ended.completeExceptionally(failure);
-            }
-        });
+        try {
+            loop.execute(() -> finish(failure));
+        } catch (RejectedExecutionException runtimeClosed) {
+            ended.complete(null);
+        }
+    }
+
+    private void finish(@Nullable Throwable failure) {
+        links.close();
+        if (failure == null) {
+            ended.complete(null);
+        } else if (failure instanceof ReleaseTooOldException) {
+            LOG.error("a client stops, because {}", failure.getMessage());
+            ended.completeExceptionally(failure);
+        } else {
+            LOG.error(
+                    "a client stops, because it can no longer trust its own state. Keep this log for a report, and restart the program",
+                    failure);
+            ended.completeExceptionally(failure);
+        }
     }
 
     private void tell(Consumer<Machine> event) {

@@ -37,6 +37,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.NodeId;
 import granary.runtime.monitor.Release;
 import java.util.List;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import java.util.Set;
 import picocli.CommandLine;
@@ -99,6 +100,8 @@ public final class Granary extends BaseCommand {
 
     public static void main(String[] args) {
         try {
+            // Digits and capitals must be the same on every machine, in names of files above all.
+            Locale.setDefault(Locale.ROOT);
             String name = args.length == 0 ? "" : args[0];
             Preloading.startFor(name);
             System.exit(commandLineFor(name).execute(args));

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,8 +42,13 @@ class LaunchTest {
 
     /** An unknown command is printed back. The bytes are made by the shell, since this JVM's own locale may lack them. */
     @ParameterizedTest
-    @CsvSource({"M\\303\\274ller, Müller", "status --dir M\\374ller, not in this locale's encoding"})
-    void withNoLocaleAnArgumentIsReadAsUtf8OrRefused(String octal, String printed) throws Exception {
+    @CsvSource({
+        "M\\303\\274ller, '', Müller",
+        "M\\303\\274ller, C.UTF-8, Müller",
+        "status --dir M\\374ller, '', not in this locale's encoding"
+    })
+    void withALocaleThatIsNotInstalledAnArgumentIsReadAsUtf8OrRefused(String octal, String lang, String printed)
+            throws Exception {
         var launch = new ProcessBuilder(
                 "bash",
                 "-c",
@@ -52,6 +58,9 @@ class LaunchTest {
                 System.getProperty("java.class.path"),
                 jvmFiles.toString());
         launch.environment().keySet().removeIf(name -> name.startsWith("LANG") || name.startsWith("LC_"));
+        if (!lang.isEmpty()) {
+            launch.environment().putAll(Map.of("LANG", lang, "LC_PAPER", "xx_XX.UTF-8"));
+        }
         Process command = launch.redirectErrorStream(true).start();
 
         assertThat(command.getInputStream()).asString(StandardCharsets.UTF_8).contains(printed);

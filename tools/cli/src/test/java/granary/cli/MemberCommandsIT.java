@@ -160,20 +160,23 @@ class MemberCommandsIT {
     }
 
     @Test
-    void commandTurnsToTheOtherExecutorsWhenThoseItDialledAreDown() throws IOException {
+    void commandTurnsToOtherNodesButPaysOnlyOnceItHasFoundThePresent() throws IOException {
         List<NodeId> dialled = ExecutorSelector.order(network.genesis(), 9).subList(0, 2);
         // Saving needs three of the four, so the second is down only for the command, which dials the first one's port.
         String genesis = Files.readString(network.genesisFile());
         String misled = genesis.replace(portOf(dialled.getLast()), portOf(dialled.getFirst()));
         assertThat(misled).isNotEqualTo(genesis);
-        network.kill(List.of(dialled.getFirst()));
+        String payment = "transfer --from 9 --to 10 --amount 1 --id " + idIn(Duration.ZERO);
+        network.kill(
+                List.of(dialled.getFirst(), network.genesis().disperserOf(9).orElseThrow()));
         try {
             Files.writeString(network.genesisFile(), misled);
 
-            transfer("--from 9 --to 10 --amount 1").json(ExitCode.DONE);
+            granary(payment + " --timeout 5").json(ExitCode.UNKNOWN);
         } finally {
             Files.writeString(network.genesisFile(), genesis);
         }
+        granary(payment + " --timeout 150").json(ExitCode.DONE);
     }
 
     private String portOf(NodeId executor) {

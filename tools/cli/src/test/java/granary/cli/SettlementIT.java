@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -228,8 +229,26 @@ class SettlementIT {
     }
 
     @Test
+    void signersWhoSignOneFileAtOnceLoseNoSignature() {
+        List<String> names = List.of("first", "second", "third");
+        names.forEach(name -> granary.offline("key new " + name).done());
+        long joint = funded(" --owner first --owner second --owner third --threshold 3", "5");
+        granary.run(
+                        "transfer --from %d --to %d --amount 5 --asset %s --draft ~/at-once.json",
+                        joint, open(USD, ""), USD)
+                .done();
+
+        try (var signers = Executors.newCachedThreadPool()) {
+            names.forEach(
+                    name -> signers.execute(() -> granary.offline("trade sign ~/at-once.json --yes --key " + name)));
+        }
+
+        granary.run("trade submit ~/at-once.json").done();
+    }
+
+    @Test
     void aDraftWithAWrongKeyIsRenewedOnlyIfItsIdHasNotPaid() {
-        granary.offline("key new successor").done();
+        granary.offline("key new heir").done();
         long payee = open(USD, "");
         long leftMillis = 2000;
         Terminal.Ended paid;
@@ -243,7 +262,7 @@ class SettlementIT {
                 granary.run(transfer + id + " --draft ~/" + name).done();
                 granary.offline("trade sign --yes ~/" + name);
             });
-            granary.run("account rekey %d --owner successor", payer).done();
+            granary.run("account rekey %d --owner heir", payer).done();
             ids.keySet().forEach(name -> granary.run("trade submit ~/" + name));
             paid = granary.run(transfer + ids.get("used" + leftMillis));
             ids.values().forEach(this::awaitEndOfWindow);

@@ -127,6 +127,10 @@ public final class PaymentSecret {
     }
 
     public PaymentKey key(String kind, String name) {
+        if (name.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
+            throw new IllegalArgumentException(
+                    "a key with half a surrogate pair would be taken for one with a question mark");
+        }
         return key(kind, out -> out.text(name));
     }
 

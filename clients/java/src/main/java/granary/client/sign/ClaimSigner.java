@@ -38,7 +38,11 @@ public final class ClaimSigner {
         this.memberKey = memberKey;
         this.leastLeaves = leastLeaves;
         this.mostLeaves = mostLeaves;
-        queue = new LingeringQueue<>(LINGER_MILLIS, executor, this::signAll);
+        queue = new LingeringQueue<>(
+                LINGER_MILLIS,
+                executor,
+                this::signAll,
+                (request, e) -> request.signed().completeExceptionally(e));
     }
 
     /** Returns a signer that fills each tree to that many leaves, a power of two, so that all authorisations have one size. */

@@ -7,7 +7,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -25,13 +27,16 @@ final class LingeringQueue<T> {
     private final long lingerNanos;
     private final Executor executor;
     private final Consumer<List<T>> signer;
+    private final BiConsumer<T, RuntimeException> failer;
     private final Deque<T> queued = new ArrayDeque<>();
     private boolean scheduled;
     private int threads;
     private long takenNanos;
 
-    /** The signer must not throw. With a linger of zero nothing ever waits. */
-    LingeringQueue(long lingerMillis, Executor executor, Consumer<List<T>> signer) {
+    /** The signer must not throw. The failer gets the requests for which the executor refuses a turn. With a linger of zero nothing ever waits. */
+    LingeringQueue(
+            long lingerMillis, Executor executor, Consumer<List<T>> signer, BiConsumer<T, RuntimeException> failer) {
+        this.failer = failer;
         lingerNanos = TimeUnit.MILLISECONDS.toNanos(lingerMillis);
         this.executor = executor;
         this.signer = signer;
@@ -56,9 +61,29 @@ final class LingeringQueue<T> {
             waitNanos =
                     full || lingerNanos == 0 ? 0 : Math.max(GATHER_NANOS, takenNanos + lingerNanos - System.nanoTime());
         }
-        Executor later =
-                waitNanos > 0 ? CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, executor) : executor;
-        later.execute(this::takeTurn);
+        if (waitNanos > 0) {
+            CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, this::start)
+                    .execute(this::takeTurn);
+        } else {
+            start(this::takeTurn);
+        }
+    }
+
+    private void start(Runnable turn) {
+        try {
+            executor.execute(turn);
+        } catch (RejectedExecutionException e) {
+            List<T> refused = takeAll();
+            // This may be the JDK's one timer thread, which a caller's callback must not block.
+            Thread.startVirtualThread(() -> refused.forEach(request -> failer.accept(request, e)));
+        }
+    }
+
+    private synchronized List<T> takeAll() {
+        scheduled = false;
+        List<T> all = List.copyOf(queued);
+        queued.clear();
+        return all;
     }
 
     private void takeTurn() {

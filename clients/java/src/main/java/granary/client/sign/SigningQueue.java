@@ -51,7 +51,11 @@ public final class SigningQueue {
         this.genesis = genesis;
         this.signing = signing;
         this.paddedBytes = paddedBytes;
-        queue = new LingeringQueue<>(signing == SigningMode.SHARED ? LINGER_MILLIS : 0, executor, this::signSome);
+        queue = new LingeringQueue<>(
+                signing == SigningMode.SHARED ? LINGER_MILLIS : 0,
+                executor,
+                this::signSome,
+                (request, e) -> request.signed().completeExceptionally(e));
     }
 
     public CompletableFuture<Transaction> sign(TransactionBody body, Signer signer) {

@@ -70,4 +70,12 @@ class PaymentSecretTest {
     private Path file() {
         return folder.resolve(PaymentSecret.FILE);
     }
+
+    @Test
+    void aNameThatUtf8CannotTellFromAnotherIsRefused() {
+        PaymentSecret secret = PaymentSecret.of(SampleGenesis.GENESIS, SampleGenesis.signer("client"));
+
+        assertThatThrownBy(() -> secret.key("application", "k" + Character.MIN_SURROGATE))
+                .hasMessageContaining("surrogate");
+    }
 }

@@ -58,7 +58,7 @@ final class MemberLedgerAccess implements LedgerAccess {
         genesis = known.directory().epoch().genesis();
         try {
             if (!folder.wasNamedBy(epoch())) {
-                var _ = NewestDirectory.askedOf(operator(), STATUS_TIMEOUT);
+                NewestDirectory.awaitEpoch(folder::wasNamedBy, operator(), STATUS_TIMEOUT);
             }
             self = folder.numberIn(epoch());
         } catch (SetupException e) {

@@ -1,15 +1,24 @@
 package granary.cli.settle;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.UserFiles;
 import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 
 /** Reads and writes the files of drafts, which are transactions that still need signatures. */
@@ -42,6 +51,41 @@ final class DraftFiles {
 
     static void write(Draft draft, Path file) {
         UserFiles.writeOrFail(file, draft.toJson().toPrettyString() + "\n");
+    }
+
+    /** Signs the draft as the file has it by now, so that no signature which another has added since it was shown is lost. */
+    static synchronized Draft sign(Draft shown, List<Signer> signers, Path file) {
+        boolean isReadOnly = !Files.isWritable(file);
+        try {
+            while (true) {
+                Object version = versionOf(file);
+                try (var channel = FileChannel.open(file, READ, isReadOnly ? READ : WRITE);
+                        var _ = channel.lock(0, Long.MAX_VALUE, isReadOnly)) {
+                    // Whoever had the lock before has replaced the file. Opening it again to read it would release the
+                    // lock.
+                    if (version.equals(versionOf(file))) {
+                        String text = new String(
+                                Channels.newInputStream(channel).readNBytes(UserFiles.MAX_BYTES),
+                                StandardCharsets.UTF_8);
+                        Draft present = Draft.read(
+                                text, new Verifier(shown.proofBundle().epoch(), Ed25519.SCHEME));
+                        if (!present.key().equals(shown.key())) {
+                            throw new SetupException(
+                                    file + " is no longer the draft that you were shown, so it was not signed");
+                        }
+                        Draft signed = present.signedBy(signers);
+                        write(signed, file);
+                        return signed;
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw SetupException.unreadable(file, e);
+        }
+    }
+
+    private static Object versionOf(Path file) throws IOException {
+        return Files.readAttributes(file, "fileKey,lastModifiedTime,size");
     }
 
     static String nextStep(Draft draft, Path file) {

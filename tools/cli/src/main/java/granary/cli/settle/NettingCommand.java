@@ -187,8 +187,7 @@ public final class NettingCommand extends BaseCommand {
             if (signers.isEmpty()) {
                 return report(netting, scheme, proofBundle, "It needs none of this folder's keys.");
             }
-            Draft signed = draft.signedBy(signers);
-            DraftFiles.write(signed, file);
+            Draft signed = DraftFiles.sign(draft, signers, file);
             int missing = signed.missing().size();
             return report(
                     netting,

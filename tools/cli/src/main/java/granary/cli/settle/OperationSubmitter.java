@@ -45,8 +45,7 @@ final class OperationSubmitter implements OptionalName {
             Set.of("--dir", "--json", "--id", "--timeout", "--receipt", "--executor");
 
     /** A UUID, or most of one. */
-    private static final Pattern LIKE_AN_ID =
-            Pattern.compile("\\p{XDigit}{4}-\\p{XDigit}{4}-|-\\p{XDigit}{12}|\\p{XDigit}{30}");
+    private static final Pattern LIKE_AN_ID = Pattern.compile("\\p{XDigit}{4}-\\p{XDigit}{4}-|^\\p{XDigit}{32}$");
 
     /** A whole UUID of another version is no slip of the keyboard, and nothing can have been sent under it. */
     private static final Pattern OTHER_UUID =

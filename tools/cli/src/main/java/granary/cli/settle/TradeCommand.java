@@ -155,13 +155,13 @@ public final class TradeCommand extends BaseCommand {
                 throw new SetupException("this draft's window closed at %s. For a new one: granary trade renew %s"
                         .formatted(Instant.ofEpochMilli(draft.closesMillis()), reader.file));
             }
-            Draft signed = draft.signedBy(opened.keys());
+
             common.progress(opened.words().text() + "\n");
             if (!agreed && agreedHash == null && !asked()) {
                 common.print(opened.words().toJson(), "Not signed.");
                 return ExitCode.REFUSED;
             }
-            DraftFiles.write(signed, reader.file);
+            Draft signed = DraftFiles.sign(draft, opened.keys(), reader.file);
             common.print(
                     new DraftReader.Opened(signed, opened.keys()).words().toJson(),
                     "Signed. " + DraftFiles.nextStep(signed, reader.file));

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Waits until a client that has just connected has learnt what the nodes know of epochs. */
 public final class NewestDirectory {
@@ -41,6 +42,11 @@ public final class NewestDirectory {
     public static Directory inLineWith(Collection<MembershipStatus> told, OperatorClient operator) {
         await(() -> told.stream().noneMatch(status -> knowsMore(status, operator.directory())), TIME_TO_FETCH);
         return operator.directory();
+    }
+
+    /** Waits for an epoch that the caller has reason to expect, which the first nodes to answer may not have entered yet. */
+    public static void awaitEpoch(Predicate<Epoch> expected, OperatorClient operator, Duration timeout) {
+        await(() -> expected.test(operator.directory().epoch()), timeout.plus(TIME_TO_FETCH));
     }
 
     private static boolean knowsMore(MembershipStatus node, Directory directory) {

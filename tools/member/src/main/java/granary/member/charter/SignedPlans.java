@@ -2,8 +2,12 @@ package granary.member.charter;
 
 import granary.member.ceremony.PublicFiles;
 import granary.protocol.crypto.Hash;
-import java.nio.file.Files;
+import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The notes beside a governance key of the plans that it has signed. Two plans in one round could split the executors for good. */
 public record SignedPlans(Path keyFile) {
@@ -11,12 +15,15 @@ public record SignedPlans(Path keyFile) {
 
     /** Notes the plan, and returns true, unless the key has signed another in that round. */
     public boolean claim(long epoch, int round, Hash block) {
-        Path note = keyFile.resolveSibling("%s.plan-%d-%d".formatted(keyFile.getFileName(), epoch, round));
         var signed = new Document(block.toString());
-        if (Files.exists(note)) {
+        Path note = keyFile.resolveSibling(keyFile.getFileName() + ".plan-" + epoch + "-" + round);
+        try {
+            AtomicFile.create(note, JsonMapper.shared().writeValueAsString(signed) + "\n");
+            return true;
+        } catch (FileAlreadyExistsException _) {
             return PublicFiles.readJson(note, "note of a signed plan", Document.class, signed::equals);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + note + ": " + e, e);
         }
-        PublicFiles.writeJson(note, signed);
-        return true;
     }
 }

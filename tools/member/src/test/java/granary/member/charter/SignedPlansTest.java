@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.Hash;
 import java.nio.file.Path;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,5 +21,18 @@ class SignedPlansTest {
         assertThat(new SignedPlans(key).claim(0, 7, ONE)).isTrue();
         assertThat(new SignedPlans(key).claim(0, 8, OTHER)).isTrue();
         assertThat(new SignedPlans(key).claim(1, 7, OTHER)).isTrue();
+    }
+
+    @Test
+    void aLocaleWithItsOwnDigitsFindsTheSameNote(@TempDir Path dir) {
+        var plans = new SignedPlans(dir.resolve("governance.key"));
+        assertThat(plans.claim(0, 7, ONE)).isTrue();
+        Locale before = Locale.getDefault();
+        Locale.setDefault(Locale.forLanguageTag("ar-EG"));
+        try {
+            assertThat(plans.claim(0, 7, OTHER)).isFalse();
+        } finally {
+            Locale.setDefault(before);
+        }
     }
 }

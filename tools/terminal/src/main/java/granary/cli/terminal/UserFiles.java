@@ -11,7 +11,7 @@ import java.nio.file.Path;
 /** Reads and writes the text files that a user names, and ends the command with the reason if that fails. */
 public final class UserFiles {
     /** This limit is above the largest evidence file, which holds a whole batch. */
-    private static final long MAX_BYTES = 16 << 20;
+    public static final int MAX_BYTES = 16 << 20;
 
     private UserFiles() {}
 
