@@ -20,6 +20,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -43,9 +44,39 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
 
     public NodeIdentity identityIn(Directory directory) {
         Signer signer = signer(keyFile);
-        NodeId seat = holderOf(signer, directory);
+        NodeId seat = holderOf(signer, naming(signer, directory));
         return new NodeIdentity(
                 seat, signer, directory.verifier(), false, Role.of(signer.publicKey(), seat, directory.epoch()));
+    }
+
+    /**
+     * Returns a directory that has this node's seat and address, if there is any. The present one drops a newcomer whose charter is
+     * overtaken, which must still start and dial its peers, since members may sign for it again.
+     */
+    public Directory naming(Signer key, Directory present) {
+        if (present.seatOf(key.publicKey()).isPresent() || wasSeated(key, present.epoch())) {
+            return present;
+        }
+        Directory founding = Directory.of(present.verifier().at(Epoch.FIRST_EPOCH));
+        return Stream.of(joinedDirectoryFile(), DirectoryFile.beside(keyFile), DirectoryFile.beside(genesisFile))
+                .map(file -> DirectoryFile.readIfThere(file, founding))
+                .filter(earlier -> earlier.seatOf(key.publicKey()).isPresent())
+                .findFirst()
+                .orElse(present);
+    }
+
+    /** Keeps the directory that names this newcomer, for {@link #naming}. The operator may replace the others. */
+    public void keepJoined(Directory naming) {
+        DirectoryFile.write(joinedDirectoryFile(), naming);
+    }
+
+    private Path joinedDirectoryFile() {
+        return keptDirectoryFile().resolveSibling(keyFile.getFileName() + ".joined");
+    }
+
+    private static boolean wasSeated(Signer key, Epoch epoch) {
+        return epoch.history().stream()
+                .anyMatch(earlier -> earlier.terms().seatOf(key.publicKey()).isPresent());
     }
 
     /** Merges the directories that the operator has put beside the genesis file and the key with the one that the node keeps itself. */
@@ -168,10 +199,7 @@ public record NodeFiles(Path genesisFile, Path keyFile, Path dataDir, Optional<P
         return directory
                 .seatOf(key.publicKey())
                 .orElseThrow(() -> new SetupException(
-                        epoch.history().stream()
-                                        .anyMatch(earlier -> earlier.terms()
-                                                .seatOf(key.publicKey())
-                                                .isPresent())
+                        wasSeated(key, epoch)
                                 ? "the key has retired from the network '%s'. Delete this node's data, and erase its key"
                                         .formatted(epoch.name())
                                 : ("the key is no node's in the network '%s'. Use a node's key, and the genesis that names it."

@@ -229,10 +229,28 @@ class CeremonyIT {
         awaitReady();
     }
 
-    private void aRecoveryCanExpelAnOrdererAndChangeNothingElse() {
+    private void aSignerIsWarnedOfAKeyInItsNameThatItsFolderLacks() throws IOException {
+        String key = granary("charter newcomer ordering:2 --dir ~/mill --address 127.0.0.1:1 --out ~/stranger.json")
+                .get("key")
+                .asString();
+        Files.delete(root.resolve("mill/nodes/" + key + ".key"));
+        granary("charter draft --dir ~/bank --newcomer ~/stranger.json --out ~/strange.json");
+        String hash = granary("recovery draft --dir ~/bank --amendment ~/strange.json --out ~/strange-stop.json")
+                .get("hash")
+                .asString();
+
+        for (String step : List.of("read", "sign --hash " + hash)) {
+            JsonNode told = granary("recovery " + step + " ~/strange-stop.json --dir ~/mill");
+            assertThat(told.path("warnings").toString()).contains("ordering:2 is said to be yours");
+            assertThat(told.path("changes").toString()).contains(key);
+        }
+    }
+
+    private void aRecoveryCanExpelAnOrdererAndChangeNothingElse() throws IOException {
         granary("charter draft --dir ~/mill --expel storage:1 --out ~/holder.json");
         granary("recovery draft --dir ~/mill --amendment ~/holder.json --out ~/none.json", ExitCode.REFUSED);
         assertThat(root.resolve("none.json")).doesNotExist();
+        aSignerIsWarnedOfAKeyInItsNameThatItsFolderLacks();
 
         granary("charter draft --dir ~/mill --expel ordering:1 --out ~/orderer.json");
         recover("third", " --amendment ~/orderer.json");

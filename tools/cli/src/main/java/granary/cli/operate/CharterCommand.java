@@ -10,19 +10,16 @@ import granary.cli.terminal.UserFiles;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.custody.KeyFiles;
-import granary.member.ceremony.KeyRotation;
 import granary.member.ceremony.MemberFolder;
 import granary.member.charter.AmendmentDraft;
 import granary.member.charter.Newcomer;
 import granary.member.node.HostAndPort;
 import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Charter;
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
-import granary.protocol.genesis.Terms;
 import granary.runtime.DirectorySource;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,8 +32,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -147,38 +142,9 @@ public final class CharterCommand extends BaseCommand {
     static final class Read extends OnDraft {
         @Override
         int take(AmendmentDraft draft) {
-            List<String> warnings =
-                    MemberFolder.exists(common.dir()) ? strangersIn(draft, MemberFolder.open(common.dir())) : List.of();
-            Map<String, Object> json = asJson(draft);
-            json.put("warnings", warnings);
-            common.print(
-                    json,
-                    draft.summary().inWords()
-                            + warnings.stream()
-                                    .map(warning -> "\nWARNING: " + warning + ".")
-                                    .collect(Collectors.joining()));
+            SignerWarnings.of(common.dir(), draft.verifier().epoch(), draft.charter())
+                    .print(common, asJson(draft), draft.summary().inWords(), "");
             return ExitCode.DONE;
-        }
-
-        /** A drafter could put a key of its own under another member's name. */
-        private static List<String> strangersIn(AmendmentDraft draft, MemberFolder folder) {
-            Epoch present = draft.verifier().epoch();
-            int self = present.clients().getOrDefault(folder.memberKey().publicKey(), -1);
-            if (!present.hasClientKey(self)) {
-                return List.of();
-            }
-            Terms next = draft.charter().terms();
-            PublicKey clientKey = next.members().get(self).clientKey();
-            Stream<String> aboutKey = clientKey.equals(folder.memberKey().publicKey())
-                            || new KeyRotation(folder).leadsTo(clientKey)
-                    ? Stream.empty()
-                    : Stream.of("it takes away your client key, and gives you none that was made in " + folder.dir());
-            Stream<String> aboutNodes = next.newcomersSince(present.terms()).stream()
-                    .filter(node -> next.seat(node).member() == self
-                            && !folder.hasNodeKey(next.seat(node).key()))
-                    .map(node -> "the newcomer for %s is said to be yours, but its key was not made in %s"
-                            .formatted(node, folder.dir()));
-            return Stream.concat(aboutKey, aboutNodes).toList();
         }
     }
 
@@ -212,7 +178,14 @@ public final class CharterCommand extends BaseCommand {
             AmendmentDraft signed = draft.signedWith(
                     key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key));
             signed.write(file);
-            common.print(asJson(signed), signed.summary().inWords() + "\nSigned. Submit " + file + ", or pass it on.");
+            SignerWarnings warnings = key == null
+                    ? SignerWarnings.of(common.dir(), draft.verifier().epoch(), draft.charter())
+                    : SignerWarnings.NONE;
+            warnings.print(
+                    common,
+                    asJson(signed),
+                    signed.summary().inWords(),
+                    "\nSigned. Submit " + file + ", or pass it on.");
             return ExitCode.DONE;
         }
     }
@@ -258,14 +231,6 @@ public final class CharterCommand extends BaseCommand {
             }
         }
 
-        /** Nodes may lie, so the most frequent answer is reported. */
-        private static Optional<AmendmentRefusal> mostFrequent(List<Optional<AmendmentRefusal>> answers) {
-            return answers.stream()
-                    .max(Comparator.comparingInt(answer -> Collections.frequency(answers, answer)))
-                    .orElseThrow(() -> new TradeException(
-                            TradeException.Reason.UNANSWERED, "no node answered. It is safe to submit again"));
-        }
-
         private int report(AmendmentDraft draft, Optional<AmendmentRefusal> refusal) {
             if (refusal.isEmpty()) {
                 return report(
@@ -277,7 +242,7 @@ public final class CharterCommand extends BaseCommand {
                     ? report(
                             draft,
                             "needs-signatures",
-                            "The nodes remember it until they restart: "
+                            "The nodes remember it until they restart, or you submit eight other charters: "
                                     + SafeText.of(refusal.get().explanation()) + ".")
                     : refused(common, refusal.get());
         }
@@ -329,6 +294,19 @@ public final class CharterCommand extends BaseCommand {
                 return epoch < awaited ? ExitCode.UNKNOWN : ExitCode.DONE;
             }
         }
+    }
+
+    /** Nodes may lie, so the most frequent reason is reported, in its most frequent words. Honest nodes' words may differ. */
+    static Optional<AmendmentRefusal> mostFrequent(List<Optional<AmendmentRefusal>> answers) {
+        var reasons = answers.stream()
+                .map(answer -> answer.map(AmendmentRefusal::reason))
+                .toList();
+        return answers.stream()
+                .max(Comparator.<Optional<AmendmentRefusal>>comparingInt(
+                                answer -> Collections.frequency(reasons, answer.map(AmendmentRefusal::reason)))
+                        .thenComparingInt(answer -> Collections.frequency(answers, answer)))
+                .orElseThrow(() -> new TradeException(
+                        TradeException.Reason.UNANSWERED, "no node answered. It is safe to submit again"));
     }
 
     static Map<String, Object> asJson(AmendmentDraft draft) {

@@ -4,6 +4,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.localnet.AwaitedNode;
 import granary.localnet.NodeReport;
 import granary.protocol.charter.Amendment;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
@@ -20,8 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The part of the status that is about epochs: vacant seats, amendments, whoever is awaited, and leavers. It repeats what nodes say. */
 final class EpochChange {
@@ -41,19 +44,58 @@ final class EpochChange {
                 .filter(NodeReport::hasAnswered)
                 .toList();
         told = NodeReport.memberships(seated);
-        amendments = vouchedAmong(told, directory.epoch());
+        amendments = amendmentsOf(directory, told);
         awaited = AwaitedNode.allOf(directory, seated, newcomers);
     }
 
-    /** A member submits to every node, so an amendment is shown only as most of those that answered know it. */
-    private static List<KnownAmendment> vouchedAmong(List<MembershipStatus> told, Epoch epoch) {
+    /**
+     * A member submits to every node, so only what most of those that answered say of a charter is shown. Honest nodes may hold different
+     * signatures of one charter, so each is counted apart.
+     */
+    static List<KnownAmendment> vouchedAmong(List<MembershipStatus> told, long epoch) {
+        Predicate<Predicate<KnownAmendment>> mostSay = claim -> 2
+                        * told.stream()
+                                .filter(node -> node.epoch() == epoch
+                                        && node.amendments().stream().anyMatch(claim))
+                                .count()
+                > told.size();
         Map<KnownAmendment, Long> counts = told.stream()
-                .filter(node -> node.epoch() == epoch.number())
-                .flatMap(node -> node.amendments().stream().distinct())
+                .filter(node -> node.epoch() == epoch)
+                .flatMap(node ->
+                        node.amendments().stream().map(EpochChange::bare).distinct())
                 .collect(Collectors.groupingBy(known -> known, LinkedHashMap::new, Collectors.counting()));
         return counts.keySet().stream()
-                .filter(known -> 2 * counts.getOrDefault(known, 0L) > told.size())
+                .filter(charter -> 2 * counts.getOrDefault(charter, 0L) > told.size())
+                .map(charter -> {
+                    Predicate<KnownAmendment> same = known -> known.charter().equals(charter.charter());
+                    return new KnownAmendment(
+                            charter.charter(),
+                            charter.deadlineMillis(),
+                            mostSay.test(same.and(KnownAmendment::pending)),
+                            IntStream.range(0, Terms.MAX_MEMBERS)
+                                    .boxed()
+                                    .filter(member -> mostSay.test(
+                                            same.and(known -> known.signers().contains(member))))
+                                    .toList());
+                })
                 .toList();
+    }
+
+    private static KnownAmendment bare(KnownAmendment known) {
+        return new KnownAmendment(known.charter(), known.deadlineMillis(), false, List.of());
+    }
+
+    /** The directory's own amendment is proven by its signatures, and needs no node's word. */
+    private static List<KnownAmendment> amendmentsOf(Directory directory, List<MembershipStatus> told) {
+        var byCharter = new LinkedHashMap<Hash, KnownAmendment>();
+        Stream.concat(
+                        directory.amendment().stream()
+                                .filter(proven -> System.currentTimeMillis()
+                                        <= proven.charter().deadlineMillis())
+                                .map(proven -> KnownAmendment.of(proven, true)),
+                        vouchedAmong(told, directory.epoch().number()).stream())
+                .forEach(known -> byCharter.putIfAbsent(known.charter(), known));
+        return List.copyOf(byCharter.values());
     }
 
     Map<String, Object> asJson(boolean withMetrics) {

@@ -134,7 +134,8 @@ public final class RecoveryCommand extends BaseCommand {
     static final class Read extends Offline {
         @Override
         int take(RecoveryDraft draft) {
-            common.print(asJson(draft), draft.inWords());
+            SignerWarnings.of(common.dir(), draft.epoch(), draft.enacted().charter())
+                    .print(common, asJson(draft), draft.inWords(), "");
             return ExitCode.DONE;
         }
     }
@@ -183,7 +184,11 @@ public final class RecoveryCommand extends BaseCommand {
                         "this key has signed another plan for the same stop. Go on with that one, or draft a new stop");
             }
             signed.write(file);
-            common.print(asJson(signed), signed.inWords() + "\nSigned.");
+            SignerWarnings warnings = key == null
+                    ? SignerWarnings.of(
+                            common.dir(), draft.epoch(), draft.enacted().charter())
+                    : SignerWarnings.NONE;
+            warnings.print(common, asJson(signed), signed.inWords(), "\nSigned.");
             return ExitCode.DONE;
         }
     }
@@ -313,6 +318,8 @@ public final class RecoveryCommand extends BaseCommand {
                 draft.charter().charter().epoch(),
                 "step",
                 draft.plan() == null ? "stop" : "plan",
+                "changes",
+                draft.changes(),
                 "forced",
                 draft.isForced(),
                 "unsigned",

@@ -88,6 +88,17 @@ public record RecoveryDraft(
                 out -> out.put(statement()).put(charter.charter().hash()));
     }
 
+    /** A plan may repeat an earlier opening block, whose amendment is not the one that the stop came with. */
+    public Amendment enacted() {
+        return plan == null
+                ? charter.amendment()
+                : plan.adoption().block().amendment().orElseThrow();
+    }
+
+    public List<String> changes() {
+        return new CharterSummary(epoch(), enacted()).changes();
+    }
+
     public boolean isForced() {
         return plan != null && plan.isForced();
     }
@@ -165,7 +176,6 @@ public record RecoveryDraft(
         lines.add("This is the %s of a recovery of %s, drafted at %s. Its hash is"
                 .formatted(plan == null ? "stop" : "plan", epoch().name(), drafted()));
         lines.add("  " + hash());
-        Amendment amendment = charter.amendment();
         if (plan == null) {
             lines.add("It ends epoch %d for good: nothing more is saved until the members have also signed a plan."
                     .formatted(epoch().number()));
@@ -182,13 +192,12 @@ public record RecoveryDraft(
                             : plan.repeatsARound()
                                     ? "It is only as safe as the earlier plan that it repeats. If that one was FORCED, compare your own receipts."
                                     : "Their reports prove that no saved transfer is lost.");
-            amendment = block.amendment().orElseThrow();
-            if (block.nonces().isEmpty() || !amendment.equals(charter.amendment())) {
+            if (block.nonces().isEmpty() || !enacted().equals(charter.amendment())) {
                 lines.add(
                         "It repeats an earlier opening block, which may have counted already. If orderers are still lost afterwards, recover again.");
             }
         }
-        List<String> changes = new CharterSummary(epoch(), amendment).changes();
+        List<String> changes = changes();
         changes.forEach(change -> lines.add("- " + change));
         lines.add(changes.isEmpty() ? "Its charter changes nothing." : "Nothing else changes.");
         lines.add(aboutSignatures());

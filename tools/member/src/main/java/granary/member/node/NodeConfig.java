@@ -57,13 +57,11 @@ public record NodeConfig(
 
         var genesis = genesisFile.flatMap(settings.checking(GENESIS, GenesisFile::readAgreed));
         var signer = keyFile.flatMap(settings.checking(KEY, NodeFiles::signer));
-        var _ = genesis.flatMap(network -> signer.flatMap(settings.checking(
-                KEY,
-                key -> NodeFiles.holderOf(
-                        key,
-                        new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElse(file), markDir)
-                                .directoryOf(network)
-                                .directory()))));
+        var _ = genesis.flatMap(network -> signer.flatMap(settings.checking(KEY, key -> {
+            var files = new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElse(file), markDir);
+            return NodeFiles.holderOf(
+                    key, files.naming(key, files.directoryOf(network).directory()));
+        })));
         var _ = dataDir.flatMap(settings.checking(DATA, NodeConfig::requireFolder));
         settings.requireNoMistakes();
         return new NodeConfig(

@@ -6,7 +6,9 @@ import granary.execution.HeapRequirement;
 import granary.ordering.OrderingNode;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.OtherProtocolException;
+import granary.protocol.genesis.Role;
 import granary.protocol.membership.Address;
+import granary.protocol.membership.Directory;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
@@ -57,9 +59,12 @@ public final class ProductionNode {
             NodeConfig config = NodeConfig.read(configFile);
             DirectorySource directory = config.files().directory();
             NodeIdentity identity = config.files().identityIn(directory.directory());
-            Address own = directory
-                    .directory()
-                    .addressOf(identity.signer().publicKey())
+            Directory naming = config.files().naming(identity.signer(), directory.directory());
+            if (identity.role() == Role.NEWCOMER) {
+                config.files().requireFolderForDirectory();
+                config.files().keepJoined(naming);
+            }
+            Address own = naming.addressOf(identity.signer().publicKey())
                     .orElseThrow(() -> new SetupException("the directory has no address for " + identity.self()
                             + ". Sign one with: granary node move"));
             HostAndPort listen = config.listen().orElse(new HostAndPort(own.host(), own.port()));

@@ -53,7 +53,7 @@ class AmendmentDraftTest {
         AmendmentDraft draft =
                 draft(TermsChange.of(new TreeMap<>(Map.of(NodeId.storage(0), Seat.VACANT)), OptionalInt.empty()));
 
-        assertThat(draft.refusal(0)).isEmpty();
+        assertThat(draft.refusal(DEADLINE_MILLIS)).isEmpty();
         assertThat(draft.summary().changes())
                 .containsExactly(
                         "storage:0 is expelled. It is the node of Bank with the key " + genesis.keyOf(NodeId.storage(0))
@@ -69,7 +69,7 @@ class AmendmentDraftTest {
         var admission = new MemberChange(Map.of("Orchard", key("orchard").publicKey()), Map.of(), Set.of(), Map.of());
         AmendmentDraft draft = draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), admission));
 
-        assertThat(draft.refusal(0)).isEmpty();
+        assertThat(draft.refusal(DEADLINE_MILLIS)).isEmpty();
         assertThat(draft.summary().changes())
                 .contains(
                         "Orchard is admitted as member 4. It may open accounts, issue assets and sign charters.",
@@ -94,7 +94,9 @@ class AmendmentDraftTest {
                 .singleElement()
                 .asString()
                 .startsWith("The protocol goes from version 2 to version 3.");
-        assertThat(draft.refusal(0)).map(AmendmentRefusal::reason).contains(AmendmentRefusal.Reason.UNSUPPORTED);
+        assertThat(draft.refusal(DEADLINE_MILLIS))
+                .map(AmendmentRefusal::reason)
+                .contains(AmendmentRefusal.Reason.UNSUPPORTED);
         assertThatThrownBy(() -> genesis.terms().withVersion(256 + 2)).hasMessageContaining("0 to 255");
     }
 
@@ -103,7 +105,7 @@ class AmendmentDraftTest {
         var removal = new MemberChange(Map.of(), Map.of(), Set.of("Mill"), Map.of());
 
         assertThat(draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), removal))
-                        .refusal(0))
+                        .refusal(DEADLINE_MILLIS))
                 .map(AmendmentRefusal::reason)
                 .contains(AmendmentRefusal.Reason.BAD_MEMBERS);
     }
@@ -174,7 +176,7 @@ class AmendmentDraftTest {
         assertThat(AmendmentDraft.read(file, genesis).refusal(DEADLINE_MILLIS + 1))
                 .map(AmendmentRefusal::reason)
                 .contains(AmendmentRefusal.Reason.STALE);
-        assertThat(AmendmentDraft.read(file, genesis("other")).refusal(0))
+        assertThat(AmendmentDraft.read(file, genesis("other")).refusal(DEADLINE_MILLIS))
                 .map(AmendmentRefusal::reason)
                 .contains(AmendmentRefusal.Reason.OTHER_NETWORK);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.execution.HeapRequirement;
 import granary.execution.index.IndexMode;
+import granary.protocol.charter.Amendment;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
@@ -16,13 +17,17 @@ import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
+import granary.protocol.genesis.Terms;
 import granary.protocol.genesis.Timing;
+import granary.protocol.membership.Directory;
 import granary.protocol.port.VoteMark;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
+import granary.protocol.verify.Verifier;
+import granary.runtime.DirectoryFile;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
@@ -167,6 +172,39 @@ class NodeConfigTest {
                 .isInstanceOf(SetupException.class)
                 .hasMessageContaining("a heap of %,d MiB".formatted(needed.mebibytes()));
         ProductionNode.requireHeap(needed, needed.mebibytes() << 20);
+    }
+
+    @Test
+    void aNewcomerWhoseCharterWasOvertakenStillKnowsItsSeat() throws IOException {
+        NodeId seat = NodeId.storage(2);
+        Directory joined =
+                pending(GENESIS.terms().withSeat(seat, new Seat(0, signer(77).publicKey())), 1);
+        Directory overtaken = pending(GENESIS.terms(), 2);
+        String toml = GOOD.replace("node.key", "stranger.key");
+        DirectoryFile.write(folder.resolve("directory"), joined);
+        NodeFiles files = read(toml).files();
+
+        DirectoryFile.write(files.keptDirectoryFile(), overtaken);
+        assertThat(read(toml).files().identity().self()).isEqualTo(seat);
+
+        files.keepJoined(joined);
+        DirectoryFile.write(folder.resolve("directory"), overtaken);
+        assertThat(read(toml).files().identity().self()).isEqualTo(seat);
+    }
+
+    @Test
+    void aStoredCharterThatNoneCouldOvertakeIsLeftOut() throws IOException {
+        DirectoryFile.write(folder.resolve("directory"), pending(GENESIS.terms(), Long.MAX_VALUE));
+
+        assertThat(read(GOOD).files().directory().directory().amendment()).isEmpty();
+    }
+
+    private static Directory pending(Terms terms, long deadlineMillis) {
+        var verifier = new Verifier(GENESIS, Ed25519.SCHEME);
+        return Directory.of(verifier)
+                .with(Amendment.unsigned(verifier.charters().draft(terms, deadlineMillis))
+                        .signedBy(GENESIS, 0, MEMBERS.get(0))
+                        .signedBy(GENESIS, 1, MEMBERS.get(1)));
     }
 
     private void assertRefused(String toml, String... complaints) {
