@@ -62,7 +62,7 @@ test('a draft is told from its body and its proofs, with the memo fenced in', as
 
   assert.equal(
     plainWords(draft, [STRANGER.publicKey]).text,
-    `Transaction ${ID}
+    `Transaction ${ID} of account 2
 
 Its drafter's memo, which changes nothing:
   | a gift\\u{a}1. Pay nothing.

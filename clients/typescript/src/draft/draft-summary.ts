@@ -44,7 +44,7 @@ export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSumma
     window: `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`,
     cautions: cautionsOn(draft, parties),
   };
-  return { ...words, text: layOut(body.id, words) };
+  return { ...words, text: layOut(`Transaction ${body.id} of ${draft.origin.name}`, words) };
 }
 
 /** Whose keys are whose is the one thing here that an old proof can get wrong. */
@@ -65,13 +65,13 @@ function cautionsOn({ body, proofBundle }: Draft, parties: readonly Party[]): st
 }
 
 /** The drafter's words come first and are fenced in, so that they can neither scroll the rest away nor pass for it. */
-function layOut(id: string, words: Omit<DraftSummary, 'text'>): string {
-  const section = (heading: string, items: readonly string[]) =>
-    items.length === 0 ? [] : ['', heading, ...items.map((item) => `  ${item}`)];
+function layOut(heading: string, words: Omit<DraftSummary, 'text'>): string {
+  const section = (title: string, items: readonly string[]) =>
+    items.length === 0 ? [] : ['', title, ...items.map((item) => `  ${item}`)];
   const fenced = (text: string) => (text.match(/.{1,64}/gu) ?? []).map((line) => `| ${line}`);
   const steps = words.operations.map((sentence, step) => `${step + 1}. ${sentence}`);
   return [
-    `Transaction ${id}`,
+    heading,
     ...section("Its reference, which every party's statement will show:", fenced(words.reference)),
     ...section("Its drafter's memo, which changes nothing:", fenced(words.memo)),
     ...section(steps.length === 1 ? 'It does this:' : 'It does all of this, or none of it:', steps),

@@ -7,6 +7,7 @@ import { handoversFor, openFile, withCarried } from '../files/proof-file.ts';
 import type { CallOptions, GranaryClient } from '../gateway/client.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { type Authorisation, authorise, authorises, Body, keyOf, Transaction } from '../ledger/transaction.ts';
+import { originOf, type Party } from './parties.ts';
 import { ProofBundle, UnprovenError } from './proof-bundle.ts';
 import { ReferencedRecords } from './referenced-records.ts';
 
@@ -16,6 +17,8 @@ const BLANK_SIGNATURE = '00'.repeat(64);
 /** A body on its way from signer to signer, with the signatures so far and the proofs that explain it. */
 export class Draft {
   readonly referenced: ReferencedRecords;
+  /** The party whose id the draft uses. */
+  readonly origin: Party;
 
   private constructor(
     readonly body: Body,
@@ -37,6 +40,7 @@ export class Draft {
       body.signers.map(() => alone(BLANK_SIGNATURE)),
     );
     this.referenced = new ReferencedRecords(body, proofBundle);
+    this.origin = originOf(body, this.referenced);
   }
 
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */

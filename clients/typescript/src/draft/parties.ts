@@ -1,5 +1,6 @@
+import { wellFormed } from '../errors.ts';
 import { memberOfAsset } from '../ledger/asset.ts';
-import type { AccountStatus, Keyring, Operation } from '../ledger/operation.ts';
+import { type AccountStatus, type Keyring, type Operation, originOfMember } from '../ledger/operation.ts';
 import type { Body } from '../ledger/transaction.ts';
 import type { ReferencedRecords } from './referenced-records.ts';
 import { safeText } from './safe-text.ts';
@@ -7,16 +8,36 @@ import { safeText } from './safe-text.ts';
 /** An account or a member without whose signature a transaction is refused. */
 export interface Party {
   readonly name: string;
+  /** The number by which a body names it as its origin. */
+  readonly origin: bigint;
   readonly keys: Keyring;
+}
+
+/**
+ * The party whose id a body uses. One key governs many accounts, so under any other origin a signature could use up a
+ * bystander's id. So it could under an account that the body says it opens, since no proof shows that this is new.
+ */
+export function originOf(body: Body, referenced: ReferencedRecords): Party {
+  const party = partiesOf(body, referenced).find(({ origin }) => origin === body.origin);
+  wellFormed(party !== undefined && !referenced.isOpenedHere(body.origin), 'its origin is not one of its parties');
+  return party;
 }
 
 /** Who must sign a body, in the order in which they come up. Where the rules leave a choice, the keys that it names decide. */
 export function partiesOf({ operations, signers }: Body, referenced: ReferencedRecords): Party[] {
   const statusSet = new Map<bigint, AccountStatus>();
-  const account = (number: bigint) => ({ name: `account ${number}`, keys: referenced.account(number).keys });
+  const account = (number: bigint) => ({
+    name: `account ${number}`,
+    origin: number,
+    keys: referenced.account(number).keys,
+  });
   const member = (number: number) => {
-    const { name = '', clientKey = '' } = referenced.genesis.members[number] ?? {};
-    return { name: `${safeText(name)} (member ${number})`, keys: { threshold: 1, keys: [clientKey] } };
+    const { name = '', clientKey = '' } = referenced.members[number] ?? {};
+    return {
+      name: `${safeText(name)} (member ${number})`,
+      origin: originOfMember(number),
+      keys: { threshold: 1, keys: [clientKey] },
+    };
   };
   const memberOf = (number: bigint) => member(referenced.account(number).member);
   const statusOf = (number: bigint) => statusSet.get(number) ?? referenced.account(number).status;

@@ -5,7 +5,7 @@ import type { Genesis } from '../ledger/genesis.ts';
 import type { HoldId } from '../ledger/operation.ts';
 import type { Account, Asset, Hold, RegisterRecord } from '../ledger/records.ts';
 import { checkRecord, RecordProof } from '../proof/register.ts';
-import type { Seal } from '../proof/seal.ts';
+import { epochOf, type Seal } from '../proof/seal.ts';
 
 /** No operation needs more than a hold, its four accounts, their assets and a book. A transaction has 32 at most. */
 const MAX_PROOFS = 8 * 32;
@@ -30,6 +30,11 @@ export class ProofBundle {
   /** The time of the oldest proof of an account, whose keys may have changed since. */
   get oldestMillis(): number | undefined {
     return this.#accountTimesMillis.length === 0 ? undefined : Math.min(...this.#accountTimesMillis);
+  }
+
+  /** Those of the newest proof's epoch, so that no later charter changes whom a draft needs. */
+  get members(): Genesis['members'] {
+    return this.genesis.epochAt(Math.max(0, ...this.seals.map(epochOf))).members;
   }
 
   /** Throws unless the proof holds. */

@@ -16,6 +16,7 @@ type KnownAsset = Pick<Asset, 'goods' | 'issuer'>;
  */
 export class ReferencedRecords {
   readonly genesis: Genesis;
+  readonly members: Genesis['members'];
   /** The assets that it names and does not define. */
   readonly provenAssets = new Map<AssetId, Asset>();
   readonly #proofBundle: ProofBundle;
@@ -26,6 +27,7 @@ export class ReferencedRecords {
   /** Looks up all that the body names, and refuses one that could not settle whatever the balances. */
   constructor(body: Body, proofBundle: ProofBundle) {
     this.genesis = proofBundle.genesis;
+    this.members = proofBundle.members;
     this.#proofBundle = proofBundle;
     body.operations.forEach((operation, step) => {
       this.#admit(operation);
@@ -35,6 +37,10 @@ export class ReferencedRecords {
 
   account(number: bigint): KnownAccount {
     return this.#opened.get(number) ?? this.#proofBundle.account(number);
+  }
+
+  isOpenedHere(number: bigint): boolean {
+    return this.#opened.has(number);
   }
 
   asset(id: AssetId): KnownAsset {

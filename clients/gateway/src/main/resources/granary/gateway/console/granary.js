@@ -3509,6 +3509,66 @@ async function sign(genesis, parts, ...signers) {
   return transaction;
 }
 
+// src/draft/parties.ts
+function originOf(body, referenced) {
+  const party = partiesOf(body, referenced).find(({ origin }) => origin === body.origin);
+  wellFormed(party !== void 0 && !referenced.isOpenedHere(body.origin), "its origin is not one of its parties");
+  return party;
+}
+function partiesOf({ operations, signers }, referenced) {
+  const statusSet = /* @__PURE__ */ new Map();
+  const account = (number) => ({
+    name: `account ${number}`,
+    origin: number,
+    keys: referenced.account(number).keys
+  });
+  const member = (number) => {
+    const { name = "", clientKey = "" } = referenced.members[number] ?? {};
+    return {
+      name: `${safeText(name)} (member ${number})`,
+      origin: originOfMember(number),
+      keys: { threshold: 1, keys: [clientKey] }
+    };
+  };
+  const memberOf = (number) => member(referenced.account(number).member);
+  const statusOf = (number) => statusSet.get(number) ?? referenced.account(number).status;
+  const named = ({ keys }) => keys.keys.filter((key) => signers.includes(key)).length;
+  const signing = (operation) => {
+    switch (operation.type) {
+      case "transfer":
+        return [account(operation.from)];
+      case "place-hold":
+        return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
+      case "define-asset":
+        return [account(operation.issuer), member(memberOfAsset(operation.asset))];
+      case "issue":
+        return [account(referenced.asset(operation.asset).issuer)];
+      case "redeem":
+        return [account(operation.from), account(referenced.asset(operation.asset).issuer)];
+      case "open-account":
+        return [memberOf(operation.account)];
+      case "set-status":
+        statusSet.set(operation.account, operation.status);
+        return [memberOf(operation.account)];
+      case "rekey":
+        return [
+          account(operation.account),
+          ...statusOf(operation.account) === "frozen" ? [memberOf(operation.account)] : []
+        ];
+      case "post-hold":
+        return [account(referenced.terms(operation.hold).poster)];
+      case "release-hold": {
+        const terms = referenced.terms(operation.hold);
+        const [releaser, payee, manager] = [account(terms.releaser), account(terms.to), memberOf(terms.from)];
+        if (named(manager) > 0)
+          return [named(payee) > 0 && named(releaser) < releaser.keys.threshold ? payee : releaser, manager];
+        return statusOf(terms.releaser) === "open" ? [releaser] : [releaser, manager];
+      }
+    }
+  };
+  return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
+}
+
 // src/ledger/records.ts
 var HoldTerms = converted(
   Operation,
@@ -3633,6 +3693,10 @@ var ProofBundle = class {
   get oldestMillis() {
     return this.#accountTimesMillis.length === 0 ? void 0 : Math.min(...this.#accountTimesMillis);
   }
+  /** Those of the newest proof's epoch, so that no later charter changes whom a draft needs. */
+  get members() {
+    return this.genesis.epochAt(Math.max(0, ...this.seals.map(epochOf))).members;
+  }
   /** Throws unless the proof holds. */
   addRecord(bytes2) {
     wellFormed(this.recordProofs.length < MAX_PROOFS, "it has more proofs than a transaction can need");
@@ -3670,6 +3734,7 @@ var ProofBundle = class {
 // src/draft/referenced-records.ts
 var ReferencedRecords = class {
   genesis;
+  members;
   /** The assets that it names and does not define. */
   provenAssets = /* @__PURE__ */ new Map();
   #proofBundle;
@@ -3679,6 +3744,7 @@ var ReferencedRecords = class {
   /** Looks up all that the body names, and refuses one that could not settle whatever the balances. */
   constructor(body, proofBundle) {
     this.genesis = proofBundle.genesis;
+    this.members = proofBundle.members;
     this.#proofBundle = proofBundle;
     body.operations.forEach((operation, step) => {
       this.#admit(operation);
@@ -3687,6 +3753,9 @@ var ReferencedRecords = class {
   }
   account(number) {
     return this.#opened.get(number) ?? this.#proofBundle.account(number);
+  }
+  isOpenedHere(number) {
+    return this.#opened.has(number);
   }
   asset(id) {
     const defined = this.#defined.get(id);
@@ -3778,11 +3847,14 @@ var Draft = class _Draft {
       body.signers.map(() => alone(BLANK_SIGNATURE))
     );
     this.referenced = new ReferencedRecords(body, proofBundle);
+    this.origin = originOf(body, this.referenced);
   }
   body;
   proofBundle;
   signatures;
   referenced;
+  /** The party whose id the draft uses. */
+  origin;
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
   static async of(client, body, options) {
     const proofBundle = new ProofBundle(client.genesis);
@@ -3921,53 +3993,6 @@ function keysInWords({ threshold, keys }) {
   return keys.length === 1 ? `the key ${keys[0]}` : `any ${threshold} of the keys ${keys.join(", ")}`;
 }
 
-// src/draft/parties.ts
-function partiesOf({ operations, signers }, referenced) {
-  const statusSet = /* @__PURE__ */ new Map();
-  const account = (number) => ({ name: `account ${number}`, keys: referenced.account(number).keys });
-  const member = (number) => {
-    const { name = "", clientKey = "" } = referenced.genesis.members[number] ?? {};
-    return { name: `${safeText(name)} (member ${number})`, keys: { threshold: 1, keys: [clientKey] } };
-  };
-  const memberOf = (number) => member(referenced.account(number).member);
-  const statusOf = (number) => statusSet.get(number) ?? referenced.account(number).status;
-  const named = ({ keys }) => keys.keys.filter((key) => signers.includes(key)).length;
-  const signing = (operation) => {
-    switch (operation.type) {
-      case "transfer":
-        return [account(operation.from)];
-      case "place-hold":
-        return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
-      case "define-asset":
-        return [account(operation.issuer), member(memberOfAsset(operation.asset))];
-      case "issue":
-        return [account(referenced.asset(operation.asset).issuer)];
-      case "redeem":
-        return [account(operation.from), account(referenced.asset(operation.asset).issuer)];
-      case "open-account":
-        return [memberOf(operation.account)];
-      case "set-status":
-        statusSet.set(operation.account, operation.status);
-        return [memberOf(operation.account)];
-      case "rekey":
-        return [
-          account(operation.account),
-          ...statusOf(operation.account) === "frozen" ? [memberOf(operation.account)] : []
-        ];
-      case "post-hold":
-        return [account(referenced.terms(operation.hold).poster)];
-      case "release-hold": {
-        const terms = referenced.terms(operation.hold);
-        const [releaser, payee, manager] = [account(terms.releaser), account(terms.to), memberOf(terms.from)];
-        if (named(manager) > 0)
-          return [named(payee) > 0 && named(releaser) < releaser.keys.threshold ? payee : releaser, manager];
-        return statusOf(terms.releaser) === "open" ? [releaser] : [releaser, manager];
-      }
-    }
-  };
-  return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
-}
-
 // src/draft/draft-summary.ts
 function plainWords(draft, yours = []) {
   const { body, referenced } = draft;
@@ -3988,7 +4013,7 @@ function plainWords(draft, yours = []) {
     window: `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`,
     cautions: cautionsOn(draft, parties)
   };
-  return { ...words2, text: layOut(body.id, words2) };
+  return { ...words2, text: layOut(`Transaction ${body.id} of ${draft.origin.name}`, words2) };
 }
 function cautionsOn({ body, proofBundle }, parties) {
   const cautions = parties.filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold).map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`);
@@ -4003,12 +4028,12 @@ function cautionsOn({ body, proofBundle }, parties) {
   }
   return cautions;
 }
-function layOut(id, words2) {
-  const section = (heading, items) => items.length === 0 ? [] : ["", heading, ...items.map((item) => `  ${item}`)];
+function layOut(heading, words2) {
+  const section = (title, items) => items.length === 0 ? [] : ["", title, ...items.map((item) => `  ${item}`)];
   const fenced = (text2) => (text2.match(/.{1,64}/gu) ?? []).map((line) => `| ${line}`);
   const steps = words2.operations.map((sentence, step) => `${step + 1}. ${sentence}`);
   return [
-    `Transaction ${id}`,
+    heading,
     ...section("Its reference, which every party's statement will show:", fenced(words2.reference)),
     ...section("Its drafter's memo, which changes nothing:", fenced(words2.memo)),
     ...section(steps.length === 1 ? "It does this:" : "It does all of this, or none of it:", steps),

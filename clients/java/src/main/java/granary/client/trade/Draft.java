@@ -35,6 +35,7 @@ public final class Draft {
     private final ProofBundle proofBundle;
     private final ReferencedRecords referenced;
     private final List<Party> parties;
+    private final Party origin;
     private final Map<PublicKey, Signature> signatures;
 
     /** The signatures must have been checked. */
@@ -48,6 +49,12 @@ public final class Draft {
         proofBundle = known.extract();
         referenced = ReferencedRecords.of(body, proofBundle);
         parties = new RequiredSigners(body.operations(), referenced, body.signers()).all();
+        // One key governs many accounts, so under any other origin a signature could use up a bystander's id. So it
+        // could under an account that the body says it opens, since no proof shows that this is new.
+        origin = parties.stream()
+                .filter(party -> party.origin() == body.origin() && !referenced.isOpenedHere(body.origin()))
+                .findFirst()
+                .orElseThrow(() -> Reason.MALFORMED.because("its origin is not one of its parties"));
     }
 
     /**
@@ -135,6 +142,11 @@ public final class Draft {
     /** Returns the parties that must sign, with their keys as the proofs show them. */
     public List<Party> parties() {
         return parties;
+    }
+
+    /** Returns the party whose id the draft uses. */
+    Party origin() {
+        return origin;
     }
 
     public long opensMillis() {

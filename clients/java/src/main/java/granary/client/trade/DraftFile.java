@@ -83,12 +83,7 @@ final class DraftFile {
                 ProofBundle.of(own.epoch(), proofs(proofs.list("records"), RecordProof::read, own.register()::record));
         proofs.requireAllRead();
         in.requireAllRead();
-        var draft = new Draft(body, proofBundle, signatures);
-        // One key governs many accounts, so under another origin a signature could use up a bystander's id.
-        MalformedException.require(
-                draft.parties().stream().anyMatch(party -> party.origin() == body.origin()),
-                "its origin is not one of its parties");
-        return draft;
+        return new Draft(body, proofBundle, signatures);
     }
 
     private static Map<PublicKey, Signature> signatures(List<JsonNode> items, TransactionBody body, Genesis genesis) {

@@ -135,7 +135,7 @@ public final class DraftSummary {
      * scroll the rest away nor pass for a part of it.
      */
     public String text() {
-        var lines = new ArrayList<>(List.of("Transaction " + body.id()));
+        var lines = new ArrayList<>(List.of("Transaction %s of %s".formatted(body.id(), draft.origin())));
         section(lines, "Its reference, which every party's statement will show:", fenced(reference()));
         section(lines, "Its drafter's memo, which changes nothing:", fenced(memo()));
         List<String> operations = operations();

@@ -163,7 +163,7 @@ class DraftTest {
         var body = new TransactionBody(
                 TransactionBody.networkTag(Market.GENESIS),
                 Market.ID,
-                1001,
+                1002,
                 List.of(key("farmer")),
                 List.of(new Operation.Transfer(1002, 1001, 1)),
                 Bytes.EMPTY);
