@@ -311,7 +311,7 @@ public final class CeremonyCommand extends BaseCommand {
             MemberFolder folder = MemberFolder.open(common.dir());
             GenesisProposal agreed = folder.join(file);
             // The member has signed all the rest, so any differences are addresses, which a node may change.
-            agreed.departuresFrom(folder.description()).forEach(moved -> common.progress("A node has moved: " + moved));
+            agreed.nodesUnlike(folder.description()).forEach(moved -> common.progress("A node has moved: " + moved));
             Genesis genesis = agreed.genesis();
             List<NodeId> own = GenesisProposal.nodesOf(genesis, folder.numberIn(genesis));
             return report(

@@ -71,8 +71,10 @@ public record FoundingHoldings(List<ListedAsset> assets, List<ListedAccount> acc
         var byName = new HashMap<String, DefineAsset>();
         return accounts.stream().map(account -> {
             try {
-                DefineAsset asset = byName.computeIfAbsent(
-                        account.asset(), _ -> find(account.assetId(member, memberNames), founded));
+                DefineAsset asset = byName.computeIfAbsent(account.asset(), _ -> {
+                    account.requireNamedIssuer();
+                    return find(account.assetId(member, memberNames), founded);
+                });
                 return new Opening(
                         ListedAccount.numberOf(account.serial(), member, memberNames.size()),
                         asset.asset(),
@@ -113,6 +115,8 @@ public record FoundingHoldings(List<ListedAsset> assets, List<ListedAccount> acc
                 bad.add(
                         row.line(),
                         "you list no asset %1$s. Write another member's as %1$s@MEMBER".formatted(account.asset()));
+            } else {
+                bad.check(row.line(), account::requireNamedIssuer);
             }
         }
         bad.refuseIfAny();

@@ -34,6 +34,7 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     private static final CsvTable TABLE = new CsvTable(
             List.of("serial", "asset", "balance"), List.of("keys", "threshold"), List.of("balance"), 1024, true);
     private static final Pattern ASSET = Pattern.compile("[A-Z0-9.-]{1,32}(@[ -~]{1,64})?");
+    private static final Pattern NUMBERED_ISSUER = Pattern.compile("[^@]+@[0-9]+");
     private static final Pattern DECIMAL = Pattern.compile("[0-9]{1,19}(\\.[0-9]{1,9})?");
     private static final Pattern ZERO = Pattern.compile("[0.]+");
     private static final Pattern SPACES = Pattern.compile(" +");
@@ -85,12 +86,19 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
         if (at < 0) {
             return new AssetId(member, asset);
         }
-        String issuer = asset.substring(at + 1);
-        if (issuer.matches("[0-9]+")) {
+        if (NUMBERED_ISSUER.matcher(asset).matches()) {
             return AssetId.parse(asset);
         }
+        String issuer = asset.substring(at + 1);
         MalformedException.require(memberNames.contains(issuer), "no member is called " + issuer);
         return new AssetId(memberNames.indexOf(issuer), asset.substring(0, at));
+    }
+
+    /** Until genesis is agreed, whoever assembles it decides which member a number means. */
+    void requireNamedIssuer() {
+        MalformedException.require(
+                !NUMBERED_ISSUER.matcher(asset).matches(),
+                "members have no numbers before genesis. Give the issuer by its name, as in USD@Bank");
     }
 
     public long minorUnits(int scale) {

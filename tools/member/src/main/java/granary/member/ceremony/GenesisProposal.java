@@ -81,6 +81,7 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
                                 .toList(),
                         accounts.pin())
                 .with(terms.volumes());
+        MemberDescription.requireUnambiguous(members.stream().map(Member::name).toList());
         return new GenesisProposal(SignedGenesis.byNobody(genesis), accounts);
     }
 
@@ -106,15 +107,25 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
             departures.add(
                     "the network is called '%s', not '%s'".formatted(genesis().name(), own.network()));
         }
-        List<MemberDescription.Node> seated =
-                nodesOf(genesis(), member).stream().map(this::described).toList();
+        departures.addAll(nodesUnlike(own));
+        departures.addAll(departuresFrom(own.holdings(), member));
+        return departures;
+    }
+
+    /** Lists how the member's nodes differ from those that it described. */
+    public List<String> nodesUnlike(MemberDescription own) {
+        var departures = new ArrayList<String>();
+        List<MemberDescription.Node> seated = nodesOf(
+                        genesis(), genesis().members().indexOf(own.member()))
+                .stream()
+                .map(this::described)
+                .toList();
         own.nodes().stream()
                 .filter(node -> !seated.contains(node))
                 .forEach(node -> departures.add("it lacks your " + inWords(node)));
         seated.stream()
                 .filter(node -> !own.nodes().contains(node))
                 .forEach(node -> departures.add("it gives you a " + inWords(node) + ", which you did not describe"));
-        departures.addAll(departuresFrom(own.holdings(), member));
         return departures;
     }
 
@@ -141,6 +152,11 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
             departures.add("your assets or their issuers are not those that you described");
         }
         departures.addAll(undescribedDebts(own, member));
+        try {
+            MemberDescription.requireUnambiguous(names);
+        } catch (MalformedException e) {
+            departures.add(String.valueOf(e.getMessage()));
+        }
         try {
             List<Opening> given = accounts.stream()
                     .filter(account -> genesis().memberOf(account.number()) == member)

@@ -12,6 +12,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.Signable;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -39,6 +40,19 @@ public record MemberDescription(String network, Member member, List<Node> nodes,
         MalformedException.require(
                 name.length() <= 64 && name.matches("[!-~]+( [!-~]+)*"),
                 "a name must be 1 to 64 printable ASCII characters, with single spaces between its words");
+    }
+
+    /**
+     * Commands take a member by its number, or by its name in any case, so each name must mean only one. A ledger that was
+     * founded with other names still opens.
+     */
+    static void requireUnambiguous(List<String> names) {
+        var taken = new TreeSet<String>(String.CASE_INSENSITIVE_ORDER);
+        for (String name : names) {
+            MalformedException.require(
+                    !name.matches("[0-9]+"), "a member's name cannot have only digits, as " + name + " has");
+            MalformedException.require(taken.add(name), "two members are called " + name);
+        }
     }
 
     /**

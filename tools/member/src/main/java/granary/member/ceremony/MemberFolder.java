@@ -87,6 +87,7 @@ public final class MemberFolder {
             List<PlannedNode> sites,
             FoundingHoldings.Source source,
             KeyProtection protection) {
+        MemberDescription.requireUnambiguous(List.of(name));
         List<byte[]> nodeSeeds = sites.stream().map(_ -> KeyFile.newSecret()).toList();
         var signers = new ArrayList<Signer>();
         var nodes = new ArrayList<MemberDescription.Node>();

@@ -349,6 +349,25 @@ class CeremonyTest {
     }
 
     @Test
+    void anIssuersNumberIsRefusedAtEachStepSinceTheAssemblerDecidesWhomItMeans() {
+        MemberDescription numbered = withFirstAccount(new ListedAccount(
+                0, "USD@0", own.holdings().accounts().getFirst().keys(), "7.00"));
+
+        assertThatThrownBy(() -> member("harvest", "Wharf", HEADER + "0,USD,1\n1,USD@0,5\n"))
+                .hasMessageContainingAll("line 3", "by its name");
+        assertThatThrownBy(() -> withBankAs(numbered)).hasMessageContaining("by its name");
+        assertThat(honest().departuresFrom(numbered)).singleElement().asString().contains("by its name");
+    }
+
+    @Test
+    void noFounderHasANameThatCouldMeanAnother() throws IOException {
+        MemberFolder lookAlike = member("harvest", "bank", HEADER + "0,USD,1\n");
+
+        assertThatThrownBy(() -> member("harvest", "2", HEADER + "0,USD,1\n")).hasMessageContaining("only digits");
+        assertThatThrownBy(() -> joinedBy(lookAlike)).hasMessageContaining("two members are called bank");
+    }
+
+    @Test
     void aFolderThatOthersCanEnterIsRefused() throws IOException {
         assertThat(MemberFolder.open(bank.dir()).description()).isEqualTo(own);
 
