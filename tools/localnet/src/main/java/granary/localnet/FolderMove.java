@@ -2,6 +2,7 @@ package granary.localnet;
 
 import granary.member.charter.NodeMove;
 import granary.member.node.HostAndPort;
+import granary.member.node.NodeConfig;
 import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Committee;
@@ -11,6 +12,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.SignedGenesis;
 import granary.runtime.NodeFiles;
+import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
@@ -29,6 +31,9 @@ import java.util.function.Consumer;
  * has a name, under which the machine remembers its vote marks. Otherwise all the orderers of the copy that ran less
  * lately would take themselves for restored, and none could vote. One node that is restored within a copy is noticed as
  * ever.
+ *
+ * <p>Copies share their genesis and their keys, so only ports keep a client of one from another. Ports belong to the path
+ * at which the nodes were last started, and a folder at any other path takes new ones before it reaches any node.
  */
 record FolderMove(NetworkFolder folder) {
     /** The secret is never written again, so its inode and the time of its last change tell one copy from another. */
@@ -36,38 +41,82 @@ record FolderMove(NetworkFolder folder) {
         replace(nameFile(), nameOfThisCopy());
     }
 
-    /** Returns the network's ports, which are new ones if something else has taken any. Hold the folder's lock. */
+    /** Whether the folder is stopped, and is not at the path to which its ports belong. */
+    boolean isDisplaced() throws IOException {
+        List<PidFile> pidFiles = folder.homes().stream().map(NodeHome::pidFile).toList();
+        if (pidFiles.stream()
+                .anyMatch(file ->
+                        file.wasStartedHere().orElse(false) || file.process().isPresent())) {
+            return false;
+        }
+        return isNewCopy()
+                || pidFiles.stream().anyMatch(file -> file.wasStartedHere().isPresent());
+    }
+
+    /** Returns the network's ports, which are new ones if it is displaced, or if any is taken. Hold the folder's lock. */
     PortRange adapt(Consumer<String> progress) throws IOException {
+        requireOwnData();
         SignedGenesis signed = GenesisFile.readSigned(folder.genesis());
         var roster = new LocalRoster(folder, signed.genesis());
         PortRange ports = PortRange.of(roster.directory());
-        boolean isNewCopy =
-                Files.notExists(nameFile()) || !Files.readString(nameFile()).equals(nameOfThisCopy());
-        // The guard of a copy that has run here is most likely held by another command on that same copy.
-        boolean taken = !ports.areFree() || (isNewCopy && !ports.areGuarded());
-        if ((taken || isNewCopy)
+        boolean displaced = isDisplaced();
+        boolean needsPorts = displaced || !ports.areFree();
+        if ((needsPorts || isNewCopy())
                 && roster.holdersOf(roster.directory().epoch().terms().seated()).stream()
                         .anyMatch(this::isRunByHand)) {
             return ports;
         }
-        if (taken) {
-            ports.close();
-            int founders = signed.genesis().nodes().size();
-            List<SignedAddress> later = roster.directory().contents().addresses();
-            ports = PortRange.findFree(founders + later.size());
-            for (int moved = 0; moved < later.size(); moved++) {
-                move(later.get(moved).key(), ports.port(founders + moved), roster);
+        if (needsPorts) {
+            // The old ports stay guarded meanwhile, so that they cannot be drawn again.
+            try (var _ = ports) {
+                ports = moveToFreePorts(signed, roster);
             }
-            replace(
-                    folder.genesis(),
-                    GenesisFile.toJson(new SignedGenesis(at(ports, signed.genesis()), signed.signatures())));
-            progress.accept(
-                    "The ledger's ports are taken, so it moves to those from %d. Renew any copy of %s that clients use."
-                            .formatted(ports.port(0), folder.genesis()));
+            progress.accept("The ledger's %s, so it moves to the ports from %d. Renew any copy of %s that clients use."
+                    .formatted(
+                            displaced ? "folder was copied or moved" : "ports are taken",
+                            ports.port(0),
+                            folder.genesis()));
         }
-        if (isNewCopy) {
+        if (displaced) {
+            new LocalGateway(folder.dir()).forgetPort();
+            for (NodeHome home : folder.homes()) {
+                Files.deleteIfExists(home.pidFile().file());
+            }
+        }
+        if (isNewCopy()) {
             nameThisCopy();
         }
+        return ports;
+    }
+
+    /** A copy keeps the links to data that was moved out of the folder, and so would write into the original's. */
+    private void requireOwnData() throws IOException {
+        // A change of mode or owner makes a new name, but keeps the inode.
+        boolean isCopy =
+                Files.exists(nameFile()) ? !Files.readString(nameFile()).startsWith(inode() + " ") : isDisplaced();
+        if (!isCopy) {
+            return;
+        }
+        for (NodeHome home : folder.homes()) {
+            Path data = NodeConfig.read(home.config()).files().dataDir();
+            if (Files.exists(data) && !data.toRealPath().startsWith(folder.dir().toRealPath())) {
+                throw new SetupException(
+                        "%s is a copy, but its nodes' data is still the original's, such as %s. Put a copy of each node's data in that node's folder, as 'data'. 'cp -aL' of the original does that"
+                                .formatted(folder.dir(), data.toRealPath()));
+            }
+        }
+    }
+
+    private PortRange moveToFreePorts(SignedGenesis signed, LocalRoster roster) throws IOException {
+        int founders = signed.genesis().nodes().size();
+        List<SignedAddress> later = roster.directory().contents().addresses();
+        PortRange ports = PortRange.findFree(founders + later.size());
+        for (int moved = 0; moved < later.size(); moved++) {
+            move(later.get(moved).key(), ports.port(founders + moved), roster);
+        }
+        replace(
+                folder.genesis(),
+                GenesisFile.toJson(new SignedGenesis(at(ports, signed.genesis()), signed.signatures())));
         return ports;
     }
 
@@ -109,9 +158,16 @@ record FolderMove(NetworkFolder folder) {
         return NodeFiles.copyNameBeside(folder.genesis());
     }
 
+    private boolean isNewCopy() throws IOException {
+        return Files.notExists(nameFile()) || !Files.readString(nameFile()).equals(nameOfThisCopy());
+    }
+
+    private Object inode() throws IOException {
+        return Files.getAttribute(folder.secret(), "unix:ino");
+    }
+
     private String nameOfThisCopy() throws IOException {
-        return Files.getAttribute(folder.secret(), "unix:ino") + " " + Files.getAttribute(folder.secret(), "unix:ctime")
-                + "\n";
+        return inode() + " " + Files.getAttribute(folder.secret(), "unix:ctime") + "\n";
     }
 
     private static void replace(Path file, String text) throws IOException {

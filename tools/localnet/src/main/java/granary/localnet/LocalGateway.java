@@ -122,6 +122,11 @@ public final class LocalGateway {
         }
     }
 
+    /** The next start chooses another. */
+    void forgetPort() throws IOException {
+        Files.deleteIfExists(home.resolve("port"));
+    }
+
     private Optional<Integer> port() {
         try {
             return Optional.of(

@@ -112,7 +112,24 @@ public final class LocalNetwork implements AutoCloseable {
         }
     }
 
+    /** A stopped folder that was copied or moved first takes ports of its own, so that nothing reaches its original. */
     public static LocalNetwork open(Path dir) {
+        var folder = new NetworkFolder(dir);
+        LocalNetwork network = openUnchanged(dir);
+        try {
+            if (folder.isTrial() || !new FolderMove(folder).isDisplaced()) {
+                return network;
+            }
+        } catch (IOException e) {
+            network.close();
+            throw SetupException.unreadable(dir, e);
+        }
+        network.close();
+        return openToResume(dir, System.err::println);
+    }
+
+    /** Opens a network in order to read its files. Its addresses may be those of the folder that it was copied from. */
+    public static LocalNetwork openUnchanged(Path dir) {
         var networkFolder = new NetworkFolder(dir);
         if (!networkFolder.holdsNetwork()) {
             throw new SetupException("there is no ledger in " + networkFolder.dir() + "; ./granary up creates one");
@@ -131,13 +148,13 @@ public final class LocalNetwork implements AutoCloseable {
         var folder = new NetworkFolder(dir);
         var processes = new NodeProcesses(folder);
         if (folder.isTrial() || !folder.holdsNetwork()) {
-            return open(dir);
+            return openUnchanged(dir);
         }
         return folder.exclusively(() -> {
             if (!processes.running(folder.homes()).isEmpty()) {
-                return open(dir).requireThisRelease();
+                return openUnchanged(dir).requireThisRelease();
             }
-            open(dir).close();
+            openUnchanged(dir).close();
             PortRange ports = new FolderMove(folder).adapt(progress);
             return new LocalNetwork(folder, GenesisFile.read(folder.genesis()), _ -> ports);
         });

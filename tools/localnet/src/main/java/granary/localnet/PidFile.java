@@ -10,12 +10,16 @@ import java.util.Optional;
 
 /**
  * A pid file that identifies one process safely. Process ids are reused, so the file also holds when the process
- * started. It holds its own path too, so that commands in a copy of a network's folder cannot signal the original's
- * nodes.
+ * started. It holds its folder's path and inode too. A copy of a network's folder has neither, so its commands cannot
+ * signal the original's nodes, while a renamed folder still has the inode.
  */
 record PidFile(Path file) {
     private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final boolean LINUX = Files.exists(BOOT_ID);
+    // These are lines of the file.
+    private static final int PID = 0;
+    private static final int START = 1;
+    private static final int PATH = 2;
     // These are fields of /proc/PID/stat, counted from the end of the command's name.
     private static final int STATE = 0;
     private static final int THREADS = 17;
@@ -23,18 +27,23 @@ record PidFile(Path file) {
 
     /** Writes nothing if the process has ended already. */
     void write(ProcessHandle process) throws IOException {
-        Optional<String> description = describe(process);
-        if (description.isPresent()) {
-            Files.writeString(file, description.get());
+        Optional<String> start = start(process);
+        if (start.isPresent()) {
+            Files.write(file, List.of(Long.toString(process.pid()), start.get(), folder().toString(), inode()));
         }
     }
 
     /** The result is empty unless the very process that was recorded is still running. */
     Optional<ProcessHandle> process() {
         try {
-            String written = Files.readString(file);
-            return ProcessHandle.of(Long.parseLong(written.lines().findFirst().orElse("")))
-                    .filter(process -> describe(process).equals(Optional.of(written)));
+            List<String> lines = Files.readAllLines(file);
+            if (!lines.contains(folder().toString()) && !lines.contains(inode())) {
+                return Optional.empty();
+            }
+            Optional<ProcessHandle> process = ProcessHandle.of(Long.parseLong(lines.get(PID)));
+            return process.isPresent() && start(process.get()).equals(Optional.of(lines.get(START)))
+                    ? process
+                    : Optional.empty();
         } catch (IOException | NumberFormatException noProcess) {
             return Optional.empty();
         }
@@ -47,13 +56,22 @@ record PidFile(Path file) {
                 .isPresent();
     }
 
-    private Optional<String> describe(ProcessHandle process) {
+    /** Whether the last process was started at the path that the folder has now. It is empty if none is recorded. */
+    Optional<Boolean> wasStartedHere() {
         try {
-            Path home = file.resolve("..").normalize().toRealPath();
-            return start(process).map(start -> process.pid() + "\n" + start + "\n" + home + "\n");
-        } catch (IOException gone) {
+            String here = folder().toString();
+            return Files.readAllLines(file).stream().skip(PATH).findFirst().map(here::equals);
+        } catch (IOException neverStarted) {
             return Optional.empty();
         }
+    }
+
+    private Path folder() throws IOException {
+        return file.resolve("..").normalize().toRealPath();
+    }
+
+    private String inode() throws IOException {
+        return "inode " + Files.getAttribute(folder(), "unix:dev") + " " + Files.getAttribute(folder(), "unix:ino");
     }
 
     /** On Linux this reads /proc, since Java's start time moves when the clock is set, and a zombie seems alive. */

@@ -96,13 +96,9 @@ public final class PortRange implements AutoCloseable {
         return ports.stream().allMatch(PortRange::isFree);
     }
 
-    boolean areGuarded() {
-        return guards.size() == firstsOfBlocks().size();
-    }
-
     private boolean guard() {
         firstsOfBlocks().forEach(port -> listen(port).ifPresent(guards::add));
-        return areGuarded();
+        return guards.size() == firstsOfBlocks().size();
     }
 
     private List<Integer> firstsOfBlocks() {

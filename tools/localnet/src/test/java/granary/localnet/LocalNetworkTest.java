@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.Keyring;
+import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +107,90 @@ class LocalNetworkTest {
         } finally {
             ours.destroyForcibly();
             stranger.destroyForcibly();
+        }
+    }
+
+    @Test
+    void aProcessIsStoppedThoughItsFolderWasRenamed() throws IOException {
+        Process ours = new ProcessBuilder("cat").start();
+        try {
+            new PidFile(pidFile("first")).write(ours.toHandle());
+            Files.move(dir.resolve("first"), dir.resolve("second"));
+
+            assertThat(LocalNetwork.stopAll(dir.resolve("second"))).containsExactly(NODE);
+            assertThat(ours.onExit()).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            ours.destroyForcibly();
+        }
+    }
+
+    @Test
+    void aCopyHasPortsOfItsOwnFromItsFirstCommandOn() throws IOException {
+        Path original = networkThatHasRun();
+        Path resumed = copy(original, "resumed");
+        Path opened = copy(original, "opened");
+        List<Integer> first = portsOf(LocalNetwork.open(original));
+
+        List<Integer> second = portsOf(LocalNetwork.openToResume(resumed, _ -> {}));
+
+        assertThat(second).doesNotContainAnyElementsOf(first);
+        assertThat(new LocalGateway(resumed).url()).isEmpty();
+        assertThat(portsOf(LocalNetwork.open(opened))).doesNotContainAnyElementsOf(first);
+        assertThat(portsOf(LocalNetwork.open(resumed))).isEqualTo(second);
+        assertThat(portsOf(LocalNetwork.open(original))).isEqualTo(first);
+    }
+
+    @Test
+    void aBackupThatIsRestoredInPlaceKeepsItsPorts() throws IOException {
+        Path original = networkThatHasRun();
+        List<Integer> ports = portsOf(LocalNetwork.open(original));
+        Path backup = copy(original, "backup");
+        Folders.delete(original);
+
+        assertThat(portsOf(LocalNetwork.open(copy(backup, "original")))).isEqualTo(ports);
+    }
+
+    @Test
+    void aCopyWhoseDataIsTheOriginalsIsRefusedButARenamedFolderIsNot() throws IOException {
+        Path original = networkThatHasRun();
+        try (LocalNetwork network = LocalNetwork.open(original)) {
+            network.moveData(dir.resolve("disk"));
+        }
+        Path copy = copy(original, "copy");
+        Path renamed = Files.move(original, dir.resolve("renamed"));
+
+        assertThatThrownBy(() -> LocalNetwork.openToResume(copy, _ -> {}).close())
+                .hasMessageContainingAll("is a copy", "disk/ordering-0");
+        assertThatThrownBy(() -> LocalNetwork.open(copy).close()).hasMessageContaining("is a copy");
+        assertThat(portsOf(LocalNetwork.openToResume(renamed, _ -> {}))).hasSize(12);
+    }
+
+    private Path networkThatHasRun() throws IOException {
+        Path folder = dir.resolve("original");
+        LocalNetwork.create(folder, SHARED).close();
+        Process node = new ProcessBuilder("cat").start();
+        new PidFile(pidFile("original")).write(node.toHandle());
+        node.destroyForcibly().onExit().join();
+        Files.writeString(Files.createDirectories(folder.resolve("gateway")).resolve("port"), "4097\n");
+        return folder;
+    }
+
+    private Path copy(Path folder, String name) throws IOException {
+        Path copy = dir.resolve(name);
+        assertThat(new ProcessBuilder("cp", "-a", folder.toString(), copy.toString())
+                        .start()
+                        .onExit()
+                        .join()
+                        .exitValue())
+                .isZero();
+        return copy;
+    }
+
+    private static List<Integer> portsOf(LocalNetwork network) {
+        try (network) {
+            return network.nodes().stream()
+                    .map(node -> network.genesis().seat(node).port())
+                    .toList();
         }
     }
 

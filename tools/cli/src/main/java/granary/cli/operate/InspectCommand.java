@@ -69,7 +69,7 @@ public final class InspectCommand implements Callable<Integer> {
             return Path.of(target).toAbsolutePath().normalize();
         }
         NodeId node = NodeId.parse(target);
-        try (LocalNetwork network = LocalNetwork.open(common.dir())) {
+        try (LocalNetwork network = LocalNetwork.openUnchanged(common.dir())) {
             network.requireHosted(node);
             return network.dataDir(node);
         }
