@@ -30,7 +30,7 @@ The tick doubles. It is only timing, and nodes need not agree on it.
 **The first version** (fe26b8a8) changed no voter's timer. Each leader read its own machine's load, and only left out the empty block between two full ones. That was enough on the shortcut, and the table below is of it.
 But while any batch waits for back-pressure, voters expect a block in every tick. So after one stall of the disk at 40,000 a second, blocks went from 5.3 to about 8 a second, and ordering from 3.5 cores to 6.
 Own lanes then carried 36,000, and the backlog never ended.
-The second version has a longer worst case. `HalfPaceTest` allowed no wait over 500 ms, and its last round, in which two lanes had nothing, now took 574. The test now bounds the 90th percentile, and still allows no parcel to miss its deadline.
+With the second version, `HalfPaceTest` had a wait of 574 ms, where it allows 500. We blamed its last round, in which two lanes had nothing, and loosened it. The cause was [B1296](bugs/B1296-a-batch-overtook-a-held-one.md), and the limit is back.
 
 ## Results
 

@@ -20,8 +20,10 @@ import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +112,7 @@ public final class Disperser {
     private final long periodMillis;
     private final int maxUnderWay;
     private final Owner owner;
+    private final Deque<Runnable> leaving = new ArrayDeque<>();
     private final TransactionIntake intake;
     private final List<NodeId> holders;
     private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
@@ -262,21 +265,29 @@ public final class Disperser {
             var counts = new LinkedHashMap<Submission, Integer>();
             batch.forEach(checked -> counts.merge(checked.submission(), 1, Integer::sum));
             cut.ifPresentOrElse(
-                    signed -> runAt(leavesMillis, () -> disperse(signed, counts)),
+                    signed -> leaveAt(leavesMillis, () -> disperse(signed, counts)),
                     () -> counts.keySet().stream().filter(Submission::isWanted).forEach(Submission::unsigned));
             cutIfDue();
             keepTicking();
         });
     }
 
-    private void runAt(long steadyMillis, Runnable step) {
+    /** No batch overtakes one whose timer is late, since holders take a batch that is not full for its lane's last in the tick. */
+    private void leaveAt(long steadyMillis, Runnable sending) {
+        leaving.add(sending);
         if (steadyMillis <= clock.steadyMillis()) {
-            step.run();
+            sendThrough(sending);
         } else {
             clock.after(steadyMillis - clock.steadyMillis(), () -> {
-                step.run();
+                sendThrough(sending);
                 keepTicking();
             });
+        }
+    }
+
+    private void sendThrough(Runnable last) {
+        while (leaving.contains(last)) {
+            leaving.remove().run();
         }
     }
 

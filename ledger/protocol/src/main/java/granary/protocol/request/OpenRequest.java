@@ -40,6 +40,8 @@ public final class OpenRequest {
     private final Set<PeerRecord> heard = new HashSet<>();
     /** The peers that have had their turn in this round. */
     private final Set<PeerRecord> tried = new HashSet<>();
+    /** The peers that have said that they are busy. They are asked again out of turn, so no round waits for them. */
+    private final Set<PeerRecord> outOfTurn = new HashSet<>();
     /** The peers that were not suspect when they were asked. Another request may have caught them since. */
     private final Set<PeerRecord> countedOn = new HashSet<>();
 
@@ -108,6 +110,7 @@ public final class OpenRequest {
     public void busy(Peer peer, long waitMillis) {
         PeerRecord source = requester.recordOf(peer);
         tried.remove(source);
+        outOfTurn.add(source);
         rest(source, Math.clamp(waitMillis, LEAST_BUSY_MILLIS, MOST_BUSY_MILLIS));
     }
 
@@ -270,7 +273,8 @@ public final class OpenRequest {
 
     private void hedge() {
         overdue.addAll(awaited.keySet());
-        if (untried().stream().noneMatch(source -> isConnected(source) && mayBeAsked(source))) {
+        if (untried().stream()
+                .noneMatch(source -> !outOfTurn.contains(source) && isConnected(source) && mayBeAsked(source))) {
             tried.clear();
         }
         toAsk = request.width(++timeouts);

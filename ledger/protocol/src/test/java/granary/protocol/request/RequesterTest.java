@@ -111,6 +111,23 @@ class RequesterTest {
         assertThat(wanted.doneMillis).isPositive();
     }
 
+    /** The liar's rest always ends just as a timeout comes, so its turn always seems to be still ahead. */
+    @Test
+    void aPeerThatIsAlwaysBusyCannotKeepTheOthersFromBeingAskedAgain() {
+        PEERS.forEach(peer -> answers(peer, OpenRequest::refused));
+        answers(
+                PEERS.getFirst(),
+                (open, liar) -> open.busy(liar, TIMEOUT_MILLIS - host.steadyMillis() % TIMEOUT_MILLIS));
+        var wanted = new Wanted(THIRD);
+        wanted.open.start();
+        host.runFor(TIMEOUT_MILLIS - 1);
+
+        behaviours.keySet().retainAll(List.of(PEERS.getFirst()));
+        host.runFor(60_000);
+
+        assertThat(wanted.doneMillis).isBetween(TIMEOUT_MILLIS, TIMEOUT_MILLIS + RETRY_MILLIS);
+    }
+
     @Test
     void aLostRequestIsRepeatedAndEachSendingMayBeAnsweredOnlyOnce() {
         NodeId peer = PEERS.getFirst();

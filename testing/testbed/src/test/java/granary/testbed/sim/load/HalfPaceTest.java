@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 
 /** On a crowded machine, batches and blocks come in every second tick. */
 class HalfPaceTest {
-    private static final int DEADLINE_MILLIS = 700;
     private static final LoadPlan BURST =
             LoadPlan.of(Hardware.ONE_MACHINE, 30_000, 3).withWeight(LoadPlan.MAX_WEIGHT);
 
@@ -26,7 +25,7 @@ class HalfPaceTest {
         long sealsOfEachMember = atHalfPace.counters().get("client.seals_verified") / LoadRun.MEMBERS;
         assertThat(sealsOfEachMember).isBetween(15L, 17L);
         assertThat(atHalfPace.waits().p90Millis()).isLessThan(350);
-        assertThat(atHalfPace.waits().maxMillis()).isLessThan(DEADLINE_MILLIS);
+        assertThat(atHalfPace.waits().maxMillis()).isLessThan(500);
         assertSmooth(atHalfPace);
     }
 
