@@ -161,15 +161,13 @@ final class BenchRun {
     }
 
     private RunRecord.Start prepare(RunClock clock) throws TimeoutException {
-        long warmUpMicros = StartBarrier.WARM_UP_ENDS_MICROS - (long) (runPlan.warmUpSeconds() * 1e6);
         WholeStateReading start = startingState();
         Load warmUp = runPlan.warmUp(benchNetwork.plan(), members.share(), unusualAccounts(start));
         RunRecord.Balances balances = balancesIn(start);
-        StartBarrier.require("reading the starting balances", clock, warmUpMicros - StartBarrier.MAX_SKEW_MICROS);
-        progress.accept("the warm-up begins in " + (warmUpMicros - clock.micros()) / 1_000_000 + " s");
-        clock.sleepUntil(warmUpMicros);
         warmUp(warmUp, meter::rehearse);
         StartBarrier.require("undoing the warm-up", clock, StartBarrier.QUIET_FROM_MICROS);
+        progress.accept("the warm-up is undone, and the load begins in " + -clock.micros() / 1_000_000 + " s");
+        clock.sleepUntil(StartBarrier.METER_MICROS);
         // A node that is down keeps this waiting for seconds.
         var metering = CompletableFuture.runAsync(meter::begin, Thread::startVirtualThread);
         clock.sleepUntil(StartBarrier.MARK_MICROS);

@@ -22,8 +22,6 @@ import granary.testbed.history.verdict.HistoryVerdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -93,9 +91,7 @@ public final class RecordMerger {
 
     private RunRecord record() throws IOException {
         ShareRecord first = shares.getFirst();
-        var start = new RunRecord.Start(
-                Collections.min(all(share -> share.start().height())),
-                first.start().balances());
+        var start = RunRecord.Start.earliestOf(all(ShareRecord::start));
         var measured = new RunRecord.Measured(
                 first.terms().loadMicros(),
                 ShareLogFile.join(transferFiles),
@@ -135,13 +131,9 @@ public final class RecordMerger {
 
     private List<String> witnessed() {
         var receiptChecker = new ReceiptChecker();
-        long[] starting = shares.getFirst().start().balances().orElseThrow().byAccount();
         for (ShareRecord share : shares) {
             share.violations().forEach(receiptChecker::report);
             share.sealedRoots().forEach(receiptChecker::seeSealedRoot);
-            if (!Arrays.equals(starting, share.start().balances().orElseThrow().byAccount())) {
-                receiptChecker.report("share " + share.share() + " read other starting balances than the first");
-            }
         }
         receiptChecker.seeSignedRoots(roots(), ExecutedFault.falseSignersAmong(faults));
         return new ArrayList<>(receiptChecker.violations());

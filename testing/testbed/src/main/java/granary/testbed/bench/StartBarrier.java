@@ -6,12 +6,12 @@ import java.time.Instant;
 import java.util.concurrent.TimeoutException;
 
 /**
- * How several load machines start together with nothing in common but the time. Each reads the starting balances before
- * any warms up, and each has undone its warm-up before any asks for the height at which the run starts. One that misses
- * a step gives up, so a record never rests on a step that was missed.
+ * How several load machines start together with nothing in common but the time. Each reads the balances and then warms up
+ * at once, since nobody can say how long cold nodes will take. Each has undone its warm-up before any asks for the height
+ * at which the run starts. One that misses a step gives up, so a record never rests on a step that was missed.
  */
 public record StartBarrier(MemberShare share, Instant zero) {
-    static final long WARM_UP_ENDS_MICROS = -8_000_000;
+    static final long METER_MICROS = -7_000_000;
     static final long QUIET_FROM_MICROS = -3_000_000;
     static final long MARK_MICROS = -2_500_000;
 

@@ -17,6 +17,7 @@ import granary.testbed.bench.measure.TransferLog;
 import granary.testbed.bench.measure.Usage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -84,7 +85,16 @@ public record RunRecord(
     }
 
     /** The ledger at time 0. Its balances are absent if each account has its opening balance. */
-    public record Start(long height, Optional<Balances> balances) {}
+    public record Start(long height, Optional<Balances> balances) {
+        /** Each machine read the balances before its own warm-up, so the oldest reading comes before them all. */
+        public static Start earliestOf(List<Start> shares) {
+            return new Start(
+                    shares.stream().mapToLong(Start::height).min().orElseThrow(),
+                    shares.stream()
+                            .map(share -> share.balances().orElseThrow())
+                            .min(Comparator.comparingLong(Balances::height)));
+        }
+    }
 
     /** From time 0 to the last outcome. */
     public record Measured(
