@@ -20,6 +20,8 @@ class IbanTableTest {
     @ValueSource(
             strings = {
                 "DE83999900010000010030,1",
+                "IBANs of 2027,\n\niban,account\nDE83999900010000010030,1\n",
+                "sep=;\niban;account\nDE83999900010000010030;1\n",
                 "iban,account\r\nde83 9999 0001 0000 0100 30,1\r\n",
                 "\ufeffIBAN,ACCOUNT\r\nDE83999900010000010030,1\r\n,\r\n",
                 "\"account\";\"iban\"\n\"1\";\"DE83999900010000010030\"\n"

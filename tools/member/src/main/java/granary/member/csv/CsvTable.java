@@ -1,7 +1,6 @@
 package granary.member.csv;
 
 import granary.client.trade.SafeText;
-import granary.protocol.codec.MalformedException;
 import granary.runtime.SetupException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +12,11 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -28,7 +30,8 @@ import org.apache.commons.csv.CSVRecord;
  */
 public record CsvTable(
         List<String> required, List<String> optional, List<String> decimals, int maxMegabytes, boolean needsHeader) {
-    private static final Pattern SEPARATOR = Pattern.compile("[,;\t|]");
+    static final Pattern SEPARATOR = Pattern.compile("[,;\t|]");
+    private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
     private static final Pattern NAME = Pattern.compile("[^0-9]*");
 
     /** Spreadsheets put this character before the header. */
@@ -38,13 +41,18 @@ public record CsvTable(
     private static final int HEADER_WITHIN_LINES = 20;
 
     /**
-     * Either function refuses a row by throwing what {@link RowErrors#check} records.
+     * Either function refuses a row by throwing what {@link RowErrors#check} records. A later row can still show that
+     * one which was accepted is bad.
      *
      * @param parse has no side effect, since it is also tried on a row's other readings
      */
     public <T> void read(Path file, RowErrors errors, Function<CsvRow, T> parse, BiConsumer<CsvRow, T> accept) {
         String text = textOf(file);
         char separator = separatorOf(text);
+        boolean headed = needsHeader
+                || text.lines().limit(HEADER_WITHIN_LINES).anyMatch(first -> columnsNamedIn(first) == required.size());
+        var others = new OtherReadings(required, parse);
+        List<DecimalColumn> numbers = decimals.stream().map(DecimalColumn::new).toList();
         long line = 1;
         List<String> columns = List.of();
         try (CSVParser parser = CSVParser.parse(text, format(separator))) {
@@ -57,10 +65,14 @@ public record CsvTable(
                 line = parser.getCurrentLineNumber() + 1;
                 long filled =
                         row.cells().stream().filter(cell -> !cell.isEmpty()).count();
-                if (filled == 0 || (columns.isEmpty() && needsHeader && filled == 1)) {
+                if (filled == 0) {
                     continue;
                 }
-                if (columns.isEmpty() && (needsHeader || row.cells().stream().allMatch(NAME.asMatchPredicate()))) {
+                if (columns.isEmpty() && headed && filled == 1) {
+                    requireTitle(row.line(), String.join("", record).lines().toList(), others, errors);
+                    continue;
+                }
+                if (columns.isEmpty() && (headed || row.cells().stream().allMatch(NAME.asMatchPredicate()))) {
                     columns = row.cells().stream().map(CsvTable::columnName).toList();
                     Optional<String> fault = faultOf(columns);
                     if (fault.isPresent()) {
@@ -71,11 +83,20 @@ public record CsvTable(
                 }
                 columns = columns.isEmpty() ? required : columns;
                 var named = new CsvRow(row.line(), separator, columns, row.cells());
+                long lines = line - row.line();
+                Supplier<String> written = () -> linesAt(text, (int) record.getCharacterPosition(), lines);
                 errors.check(named.line(), () -> {
-                    requireOneReading(named, text, (int) record.getCharacterPosition(), parse);
+                    if (lines > 1) {
+                        others.requireOneRow(named.line(), written.get().lines().toList());
+                    }
+                    if (separator == ',') {
+                        decimals.forEach(column -> others.requireUnsplit(named, column, written));
+                    }
                     accept.accept(named, parse.apply(named.requireWhole()));
+                    numbers.forEach(column -> column.add(named));
                 });
             }
+            numbers.forEach(column -> column.report(errors));
             if (columns.isEmpty() && needsHeader) {
                 errors.add(1, "there is no header. " + headerRule());
             }
@@ -84,50 +105,24 @@ public record CsvTable(
         }
     }
 
-    /** An unquoted {@code 1,250.00} is two cells, and if the row's last cell was left out, their count is right. */
-    private void requireOneReading(CsvRow row, String text, int start, Function<CsvRow, ?> parse) {
-        for (String column : row.separator() == ',' ? decimals : List.<String>of()) {
-            int index = row.columns().indexOf(column);
-            if (index < 0 || index + 1 >= row.cells().size()) {
-                continue;
-            }
-            CsvRow other = row;
-            // Each comma more that belongs to the number takes one more cell.
-            for (int next = index + 1; next < row.cells().size() && startsWithDigit(other, index + 1); next++) {
-                other = other.joinedAfter(index);
-                String number = other.cells().get(index);
-                if (isSound(other.with(index, SpelledNumbers.asThousands(number)), parse)
-                        && lineAt(text, start, row).contains(number)) {
-                    throw new MalformedException(
-                            ("%s may be one number, or the %s %s and another cell. Write the number without a comma, or"
-                                            + " put each cell in quotes")
-                                    .formatted(number, column, row.cells().get(index)));
-                }
-            }
-        }
+    private static void requireTitle(long firstLine, List<String> lines, OtherReadings others, RowErrors errors) {
+        IntStream.range(0, lines.size())
+                .filter(index -> others.mayBeARow(lines.get(index)))
+                .forEach(
+                        index -> errors.add(
+                                firstLine + index,
+                                "this looks like a row, but is above the header. Move it down and separate its cells as the header's, or remove it"));
     }
 
-    private static boolean startsWithDigit(CsvRow row, int index) {
-        return index < row.cells().size()
-                && !row.cells().get(index).isEmpty()
-                && Character.isDigit(row.cells().get(index).charAt(0));
-    }
-
-    private static boolean isSound(CsvRow row, Function<CsvRow, ?> parse) {
-        return RowErrors.problemOf(() -> {
-                    var _ = parse.apply(row.requireWhole());
-                })
-                .isEmpty();
-    }
-
-    /** Returns the row as the file has it, with its quotes. */
-    private static String lineAt(String text, int start, CsvRow row) {
-        long breaks = row.cells().stream()
-                .mapToLong(cell -> cell.lines().skip(1).count())
-                .sum();
-        Matcher lines =
-                Pattern.compile("(?:[^\r\n]*+\\R?){" + (breaks + 1) + "}").matcher(text);
-        return lines.region(start, text.length()).lookingAt() ? lines.group() : "";
+    private static String linesAt(String text, int start, long count) {
+        Matcher ends = LINE_END.matcher(text).region(start, text.length());
+        return text.substring(
+                start,
+                ends.results()
+                        .skip(Math.max(0, count - 1))
+                        .mapToInt(MatchResult::start)
+                        .findFirst()
+                        .orElse(text.length()));
     }
 
     private String textOf(Path file) {
@@ -147,14 +142,18 @@ public record CsvTable(
         return text.lines()
                 .limit(HEADER_WITHIN_LINES)
                 .filter(SEPARATOR.asPredicate())
-                .max(Comparator.comparingLong(line -> SEPARATOR
-                        .splitAsStream(line.replace("\"", ""))
-                        .map(CsvTable::columnName)
-                        .filter(required::contains)
-                        .count()))
+                .max(Comparator.comparingLong(this::columnsNamedIn))
                 .flatMap(header -> SEPARATOR.matcher(header).results().findFirst())
                 .map(found -> found.group().charAt(0))
                 .orElse(',');
+    }
+
+    private long columnsNamedIn(String line) {
+        return SEPARATOR
+                .splitAsStream(line.replace("\"", ""))
+                .map(CsvTable::columnName)
+                .filter(required::contains)
+                .count();
     }
 
     private static CSVFormat format(char separator) {

@@ -18,13 +18,12 @@ final class SpelledNumbers {
     /**
      * Returns digits with a decimal point, or the text itself if it is no number.
      *
-     * @param pointIsDecimal true where commas separate the cells, since no country that groups by points saves CSV so
+     * @param pointIsDecimal true where commas separate the cells, and {@link DecimalColumn} then has the last word
      */
     static String plain(String text, boolean pointIsDecimal) {
-        if (EITHER.matcher(text).matches() && !(pointIsDecimal && text.contains("."))) {
-            throw new MalformedException(
-                    "%s is %s in some countries and %s in others. Save the file with commas between cells, and write one of those"
-                            .formatted(text, text.replaceAll("[.,]", ""), text.replace(',', '.')));
+        if (isAmbiguous(text) && !(pointIsDecimal && text.contains("."))) {
+            throw new MalformedException("%s. Write %s or 0%s"
+                    .formatted(bothReadings(text), text.replaceAll("[.,]", ""), text.replace(',', '.')));
         }
         if (UNGROUPED.matcher(text).matches()) {
             return text.replace(',', '.');
@@ -33,8 +32,21 @@ final class SpelledNumbers {
         return grouped.matches() ? text.replace(grouped.group(1), "").replace(',', '.') : text;
     }
 
-    /** Returns the number that the text is if its commas group thousands, or else the text. */
-    static String asThousands(String text) {
-        return EITHER.matcher(text).matches() ? text.replace(",", "") : text;
+    static boolean isNumber(String text) {
+        return UNGROUPED.matcher(text).matches() || GROUPED.matcher(text).matches();
+    }
+
+    static boolean isAmbiguous(String text) {
+        return EITHER.matcher(text).matches();
+    }
+
+    static String bothReadings(String ambiguous) {
+        return "%s is %s in some countries and %s in others"
+                .formatted(ambiguous, ambiguous.replaceAll("[.,]", ""), ambiguous.replace(',', '.'));
+    }
+
+    /** Returns digits with a decimal point, for a number whose comma is taken to be decimal. */
+    static String withDecimalComma(String number) {
+        return number.replaceAll("[^0-9,]", "").replace(',', '.');
     }
 }

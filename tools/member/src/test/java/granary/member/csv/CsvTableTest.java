@@ -42,6 +42,13 @@ class CsvTableTest {
             strings = {
                 "to,amount,reference\n7,1,250.00\n",
                 "to,amount,reference\n7,1,250\n",
+                "to,amount,reference\n7,1, 250\n",
+                "to,amount,reference\n7,1 ,\u00a0250.00\n",
+                "to,amount,reference\n7,1,250.0000\n",
+                "to,amount,reference\n7,1,250.00 USD\n",
+                "to,amount,reference\n7,12,5000\n",
+                "to,amount,reference\n7,1.250,-\n",
+                "to,amount,reference,memo\n7,1,25,000.00\n",
                 "to,amount,reference\n7,12,50\n",
                 "to,amount,reference\n7,1.250,00\n",
                 "to,amount,reference\n7,1,250.00,hay\n",
@@ -64,6 +71,49 @@ class CsvTableTest {
     @ValueSource(strings = {"to,amount\n7,\"1,250\"\n", "to;amount\n7;1.250\n", "to\tamount\n7\t1,250\n"})
     void aMarkThatMayGroupThousandsIsRefused(String text) throws IOException {
         assertThat(read(text)).singleElement().asString().contains("line 2", "1250 in some countries");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"2.480,5\"", "1.250.000", "\"0,5\"", "980", "\"0,5\"\n9,0.5"})
+    void aPointIsNotTakenForDecimalIfItsColumnMayGroupByPoints(String other) throws IOException {
+        assertThat(read("to,amount\n7,1.250\n8," + other).getLast()).contains("line 2: 1.250 is 1250", "line 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"980.000", "980\n9,0.5", "980\n9,5000", "\"1,250.5\""})
+    void aPointIsDecimalIfItsColumnAgrees(String other) throws IOException {
+        assertThat(read("to,amount\n7,1.250\n8," + other)).contains("7 1.250 ").noneMatch(row -> row.contains("line"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Hauling\n8;500\nto,amount\n",
+                "\n\"8,500\"\nto,amount\n",
+                "\n8 500\nto,amount\n",
+                "\n8\t1.250\nto;amount\n",
+                "\"Hauling\n8,500\n10\"\nto,amount\n"
+            })
+    void aRowAboveTheHeaderIsNoTitle(String text) throws IOException {
+        assertThat(read(text)).singleElement().asString().contains("line 2", "above the header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to\tamount\tmemo\n7\t1\t\"Big Red\n8\t2\tauger 10\"\n",
+                "to,amount,memo\r7,1,\"\r8,2,\"\r",
+                "memo;to;amount\n\"Big Red;7;1,5\nauger 10\";8;2\n",
+                "to|memo|amount\n7|\"Big Red|1\n8|auger 10\"|2\n"
+            })
+    void aQuoteSwallowsNoRow(String text) throws IOException {
+        assertThat(read(text)).singleElement().asString().contains("line 2", "line 3", "quote");
+    }
+
+    @Test
+    void titlesAndMemosMayHaveNumbersAndLineBreaks() throws IOException {
+        assertThat(read("Hauling 12 March 2027\nto,amount,memo\n7,1,\"Mill, gate 4\n12 Main St, Fargo\"\n8,2,\n"))
+                .containsExactly("7 1.000 ", "8 2.000 ");
     }
 
     @Test

@@ -1,0 +1,97 @@
+package granary.member.csv;
+
+import granary.protocol.codec.MalformedException;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Finds what the writer of a row may have meant other than what RFC 4180 reads, since many writers quote nothing.
+ *
+ * @param required the columns that every row has
+ */
+record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
+    private static final Pattern SPACES = Pattern.compile("\\h+");
+    private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.'\u2019\\h]*");
+
+    /** Thousands, also in the Indian way and with a sign or a currency after them, or else cents after a comma. */
+    private static final Pattern USUAL_AMOUNT = Pattern.compile(
+            "([1-9][0-9]{0,2}(,[0-9]{2,3}){0,9},[0-9]{3}(\\.[-0-9]*)?|([0-9'\u2019]+|[0-9]{1,3}(\\.[0-9]{3}){1,9}),([0-9]{1,2}|-))"
+                    + "(-|\\p{Sc}|[A-Z]{3})?");
+
+    private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
+
+    /** Whether a line that is about to be taken for a title or for a part of a cell has the shape of a row. */
+    boolean mayBeARow(String line) {
+        String bare = line.replace("\"", "").strip();
+        List<String> cells =
+                CsvTable.SEPARATOR.splitAsStream(bare).map(String::strip).toList();
+        long numbers = cells.stream().filter(NUMBER.asMatchPredicate()).count();
+        return (cells.size() >= required.size() && 2 * numbers >= required.size())
+                || isSound(new CsvRow(
+                        0,
+                        ',',
+                        required,
+                        SPACES.splitAsStream(bare).limit(required.size()).toList()));
+    }
+
+    /** A quote that begins one memo and an inch mark that ends a later one make one cell of all that is between them. */
+    void requireOneRow(long firstLine, List<String> lines) {
+        int[] rows = IntStream.range(0, lines.size())
+                .filter(index -> mayBeARow(lines.get(index)))
+                .limit(2)
+                .toArray();
+        if (rows.length > 1) {
+            throw new MalformedException(
+                    ("a quote makes line %d a part of this row's cell, but it looks like a row of its own. Put a cell that"
+                                    + " has a quote in quotes, and double that quote. If it is one cell, put it on one line")
+                            .formatted(firstLine + rows[1]));
+        }
+    }
+
+    /**
+     * An unquoted {@code 1,250.00} is two cells, and if the row's last cell was left out, their count is right.
+     *
+     * @param written supplies the row as the file has it, with its quotes
+     */
+    void requireUnsplit(CsvRow row, String column, Supplier<String> written) {
+        int index = row.columns().indexOf(column);
+        CsvRow other = row;
+        // Each comma more that belongs to the number takes one more cell.
+        for (int next = index + 1; index >= 0 && next < Math.min(row.cells().size(), index + 10); next++) {
+            other = other.joinedAfter(index);
+            String number = withoutSpaces(other.cells().get(index));
+            if (mayBeTheAmount(number, other, index)
+                    && withoutSpaces(written.get()).contains(number)) {
+                throw new MalformedException(
+                        ("%s may be one number, or the %s %s and another cell. Write the number without a comma, or"
+                                        + " put each cell in quotes")
+                                .formatted(number, column, row.cells().get(index)));
+            }
+        }
+    }
+
+    /** An export may print more decimal places than the asset has, so a usual amount need not be one that could be paid. */
+    private boolean mayBeTheAmount(String number, CsvRow row, int index) {
+        return USUAL_AMOUNT.matcher(number).matches()
+                ? isSound(row.with(index, "1"))
+                : SpelledNumbers.isNumber(number)
+                        && isSound(row.with(
+                                index,
+                                SpelledNumbers.withDecimalComma(
+                                        LAST_ZEROS.matcher(number).replaceFirst(""))));
+    }
+
+    private boolean isSound(CsvRow row) {
+        return RowErrors.problemOf(() -> {
+                    var _ = parse.apply(row.requireWhole());
+                })
+                .isEmpty();
+    }
+
+    private static String withoutSpaces(String text) {
+        return SPACES.matcher(text).replaceAll("");
+    }
+}
