@@ -113,6 +113,32 @@ abstract class RacingRuns {
     }
 
     @Test
+    void aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried() {
+        killBeforeItsRows(named(first, "disputed", row(228, 229, 5), row(228, 230, 5)));
+        pay(named(second, "disputed", row(228, 229, 5)));
+
+        assertThatThrownBy(() -> pay(named(first, "disputed", row(228, 230, 5), row(228, 229, 5))))
+                .hasMessageContaining("an edit has replaced this file");
+        assertThat(gains(229, 230)).containsExactly(5L, 0L);
+    }
+
+    @Test
+    void anEditThatOnlyRemovesARefusedRowCountsToo() {
+        List<Payment> rows = List.of(row(231, 232, 5), row(231, 233, 5));
+        Optional<String> name = Optional.of("dropped");
+        pay(first.of(rows, name, false), () -> granary.run("account freeze 232").done());
+        granary.run("account thaw 232").done();
+        pay(named(second, "dropped", rows.getLast()));
+        first.catchUp();
+
+        assertThatThrownBy(() -> pay(first.of(rows, name, true)))
+                .hasMessageContaining("an edit has replaced this file");
+        assertThat(pay(first.of(rows, name, false)).settled()).isEqualTo(1);
+        assertThat(first.status("dropped").rows()).isEqualTo(1);
+        assertThat(gains(232, 233)).containsExactly(0L, 5L);
+    }
+
+    @Test
     void aCancellationDefeatsSignedPaymentsAndEveryLaterEdit() {
         pay(named(first, "stopped", row(208, 209, 1)));
         FileRun more = named(first, "stopped", row(208, 209, 1), row(208, 209, 5));

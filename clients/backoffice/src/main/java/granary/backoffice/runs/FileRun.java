@@ -66,7 +66,7 @@ public final class FileRun {
         return name;
     }
 
-    /** Writes nothing. Throws a {@link RunStoppedException} if the run has to be named. */
+    /** Writes nothing. Throws a {@link RunStoppedException} if the run has to be named, or has left this file behind. */
     public Look look() {
         KeyView view = log.view();
         RunHistory history = runs.history(name, view);
@@ -78,6 +78,10 @@ public final class FileRun {
                 throw RunStoppedException.needsName("the run of these rows has gone on with other rows");
             }
             requireOwnPairs(history, owedIn(tally), view);
+        }
+        // A retry of the file from before an edit cannot be told from a wish to undo the edit.
+        if (history.hasReplaced(rows.digest()) && !history.cancelled() && needsWriting(history, tally)) {
+            throw RunStoppedException.replaced(name);
         }
         return new Look(history, tally);
     }
@@ -96,8 +100,7 @@ public final class FileRun {
             Function<List<Order>, List<Transaction>> sign,
             Consumer<Collection<KeyUse>> answered) {
         RunHistory history = look.history;
-        if (!look.tally.strays().isEmpty()
-                || (look.tally.isFinal() && history.unused().isEmpty())) {
+        if (!needsWriting(history, look.tally)) {
             return look.tally;
         }
         if (!history.cancelled()) {
@@ -113,6 +116,12 @@ public final class FileRun {
             return tally(history, false);
         }
         return payItems(history, look.tally, sign, answered);
+    }
+
+    /** An edit is recorded even if it leaves nothing to pay, since it may have removed a refused row. */
+    private boolean needsWriting(RunHistory history, RunTally tally) {
+        boolean isNewEdit = history.last().isPresent() && !history.cancelled() && !history.hasHad(rows.digest());
+        return tally.strays().isEmpty() && (!tally.isFinal() || tally.inFlight() || isNewEdit);
     }
 
     /** Whoever began the cancellation may have been killed, and the rows have no final answer until their keys are used. */

@@ -2,6 +2,7 @@ package granary.backoffice.runs;
 
 import granary.client.keys.KeyView;
 import granary.client.keys.Note;
+import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.TransactionKey;
@@ -48,6 +49,15 @@ record RunHistory(
 
     Optional<RunVersion> last() {
         return versions.isEmpty() ? Optional.empty() : Optional.of(versions.getLast());
+    }
+
+    boolean hasHad(Fingerprint file) {
+        return versions.stream().anyMatch(version -> version.opening().file().equals(file));
+    }
+
+    /** Whether the run has gone on from this file to another. */
+    boolean hasReplaced(Fingerprint file) {
+        return hasHad(file) && !versions.getLast().opening().file().equals(file);
     }
 
     /** Returns the keys under which the run may still pay. */

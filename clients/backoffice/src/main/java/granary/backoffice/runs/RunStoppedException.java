@@ -16,6 +16,12 @@ public final class RunStoppedException extends RuntimeException {
                 If all its payments are new, give a name that you have never used: every row is then paid""");
     }
 
+    static RunStoppedException replaced(String name) {
+        return new RunStoppedException("""
+                an edit has replaced this file in the run %s, so nothing more was signed. Go on with the edited file.
+                To pay a row that the edit removed, put that row alone in a run with a new name""".formatted(name));
+    }
+
     static RunStoppedException overtaken(String name) {
         return new RunStoppedException(
                 "another pay has changed the run %s meanwhile, so nothing more was signed. Run the right file again: nobody is paid twice"
