@@ -148,7 +148,7 @@ class FollowIT extends GatewayFixture {
         postgres.query("daily", """
             CREATE ROLE follower LOGIN;
             GRANT SELECT, INSERT, UPDATE ON granary_feeds TO follower;
-            GRANT INSERT ON granary_entries TO follower
+            GRANT SELECT, INSERT ON granary_entries TO follower
             """);
         gateway.operate(
                         "{'type': 'place-hold', 'from': %d, 'to': %d, 'amount': '20', 'asset': 'CAD@42', 'poster': 1, 'releaser': 1}"
@@ -185,13 +185,16 @@ class FollowIT extends GatewayFixture {
                 pause();
             }
 
-            postgres.query("emptied", "TRUNCATE granary_feeds, granary_entries");
+            for (String tables : List.of("granary_feeds, granary_entries", "granary_entries")) {
+                postgres.query("emptied", "TRUNCATE " + tables);
 
-            while (postgres.query("emptied", "SELECT 1 FROM granary_entries").isEmpty()) {
-                assertThat(follower.isAlive())
-                        .as(() -> "it has ended with " + follower.exitValue())
-                        .isTrue();
-                pause();
+                while (postgres.query("emptied", "SELECT 1 FROM granary_entries")
+                        .isEmpty()) {
+                    assertThat(follower.isAlive())
+                            .as(() -> "it has ended with " + follower.exitValue())
+                            .isTrue();
+                    pause();
+                }
             }
         } finally {
             follower.destroyForcibly();
@@ -244,7 +247,7 @@ class FollowIT extends GatewayFixture {
             UPDATE granary_entries SET amount = 666;
             CREATE ROLE mender LOGIN;
             GRANT SELECT, INSERT, UPDATE ON granary_feeds TO mender;
-            GRANT INSERT ON granary_entries TO mender
+            GRANT SELECT, INSERT ON granary_entries TO mender
             """);
         String asMender = catchUp.replace("user=granary", "user=mender");
         terminal.run("%s", asMender).wasBadInput("SELECT and DELETE on granary_entries");
@@ -253,6 +256,22 @@ class FollowIT extends GatewayFixture {
         assertThat(postgres.query("partial", "SELECT amount FROM granary_entries"))
                 .as("what nobody had checked is replaced")
                 .containsExactly("1");
+    }
+
+    @Test
+    void entriesThatAreLostBelowTheCursorAreFetchedAgain() throws SQLException {
+        postgres.query("postgres", "CREATE DATABASE holes");
+        String catchUp = "follow " + postgres.url("holes") + " --member 16 --catch-up";
+        gateway.signed(BULK + "?wait=120", bulk(5, _ -> transfer(15, 16, "1"))).ok();
+        terminal.run("balance 16").done();
+        terminal.run("%s", catchUp).done();
+
+        for (String lost : List.of("sequence >= 3", "sequence = 2", "sequence = 0", "true")) {
+            postgres.query("holes", "DELETE FROM granary_entries WHERE " + lost);
+            terminal.run("%s", catchUp).done();
+
+            assertThat(postgres.query("holes", CURSOR_IF_WHOLE)).as(lost).containsExactly("5");
+        }
     }
 
     @Test

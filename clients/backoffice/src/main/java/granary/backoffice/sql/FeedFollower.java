@@ -22,6 +22,9 @@ public final class FeedFollower {
     private final DatabaseUrl url;
     private final FeedReader reader;
 
+    /** Once a page has been stored, or an unfinished table seen, a missing grant or database is no mistake in the URL. */
+    private boolean mayBeRestoring;
+
     /**
      * The table's position in the feed.
      *
@@ -59,13 +62,16 @@ public final class FeedFollower {
      */
     public void follow(Observer observer) throws OutageException {
         try (var tables = new FeedTables(url, genesis, member)) {
-            // This repeats when another follower has moved the cursor, the tables have been emptied, or stray entries
-            // deleted.
-            do {
+            tables.prepare();
+            tables.checkAll();
+            // This repeats when the cursor has been moved, or entries have been lost or deleted.
+            while (!copyFrom(tables.cursor(), tables, observer)) {
                 tables.prepare();
-            } while (!copyFrom(tables.cursor(), tables, observer));
+                tables.checkLast();
+            }
         } catch (SQLException e) {
-            if (SqlFailures.passes(e)) {
+            mayBeRestoring |= FeedTables.NO_KEY.equals(e.getSQLState());
+            if (SqlFailures.passes(e) || (mayBeRestoring && SqlFailures.passesInARestore(e))) {
                 throw new OutageException("the database is out of reach: " + SqlFailures.inWords(e), e);
             }
             throw new SetupException("cannot use the database: " + SqlFailures.inWords(e), e);
@@ -97,8 +103,12 @@ public final class FeedFollower {
             if (!tables.append(page)) {
                 return false;
             }
+            mayBeRestoring = true;
             if (!observer.shouldGoOn(new Position(page.nextCursor(), page.total(), page.completeUntilMillis()))) {
                 return true;
+            }
+            if (page.nextCursor() == page.total()) {
+                tables.checkSome(page.nextCursor());
             }
         }
     }

@@ -34,8 +34,12 @@ final class FeedTables implements AutoCloseable {
     static final String NO_KEY = "42P10";
 
     private static final String DUPLICATE = "23505";
-    private static final String NOT_PERMITTED = "42501";
+    static final String NOT_PERMITTED = "42501";
 
+    /** Counting this many takes some milliseconds. */
+    private static final int CHECKED_AT_ONCE = 20_000;
+
+    private static final String REWIND = resource("rewind.sql");
     private static final String TRIM = resource("trim.sql");
     private static final String APPEND = resource("append.sql");
 
@@ -63,6 +67,7 @@ final class FeedTables implements AutoCloseable {
     private final Connection connection;
     private final String network;
     private final int member;
+    private long nextToCheck;
 
     /** Connects to the database. Settings in the URL override those made here. */
     FeedTables(DatabaseUrl url, Genesis genesis, int member) throws SQLException {
@@ -123,9 +128,43 @@ final class FeedTables implements AutoCloseable {
         }
     }
 
+    /** Moves the cursor back to the first entry that the table has lost, if there is one. */
+    void checkAll() throws SQLException {
+        long cursor = cursor();
+        long first = 0;
+        while (first < cursor && !rewind(first, CHECKED_AT_ONCE)) {
+            first += CHECKED_AT_ONCE;
+        }
+    }
+
+    /** Does the same if the last entry is lost, as after the entries alone were emptied or restored. */
+    void checkLast() throws SQLException {
+        if (rewind(Math.max(0, cursor() - 1), 1)) {
+            checkAll();
+        }
+    }
+
+    /** Does the same if one of the next few entries is lost. Repeated calls go round the table. */
+    void checkSome(long cursor) throws SQLException {
+        nextToCheck = nextToCheck + CHECKED_AT_ONCE < cursor ? nextToCheck + CHECKED_AT_ONCE : 0;
+        if (rewind(nextToCheck, CHECKED_AT_ONCE)) {
+            checkAll();
+        }
+    }
+
+    private boolean rewind(long first, int count) throws SQLException {
+        try (PreparedStatement rewind = connection.prepareStatement(REWIND)) {
+            rewind.setLong(1, first);
+            rewind.setLong(2, first + count);
+            rewind.setInt(3, member);
+            rewind.setString(4, network);
+            return rewind.executeUpdate() > 0;
+        }
+    }
+
     /**
-     * Returns false, and adds nothing, unless the cursor is at the page's first entry and the table has nothing beyond it.
-     * Whatever it has there is deleted.
+     * Returns false, and adds nothing, unless the cursor is at the page's first entry, and the table has the one before it
+     * and nothing beyond it. Whatever it has there is deleted.
      */
     boolean append(FeedRows page) throws SQLException {
         try {

@@ -35,6 +35,11 @@ final class SqlFailures {
         return state.matches(PASSING) && !isMistake;
     }
 
+    /** A restore may drop the database or the schema first, and makes the grants last. */
+    static boolean passesInARestore(SQLException failure) {
+        return String.valueOf(failure.getSQLState()).matches("3D000|3F000|" + FeedTables.NOT_PERMITTED);
+    }
+
     /** For many failures the driver says only that the attempt failed. */
     static String inWords(SQLException failure) {
         return switch (failure.getCause()) {

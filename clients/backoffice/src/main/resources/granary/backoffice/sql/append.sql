@@ -6,6 +6,7 @@ WITH moved AS (
     WHERE member = ? AND network = ? AND next_sequence = ?
       -- A parallel restore may bring the cursor first, and then empty the entries. Their key comes after them.
       AND EXISTS (SELECT FROM pg_index WHERE indrelid = 'granary_entries'::regclass AND indisprimary)
+      AND (next_sequence = 0 OR EXISTS (SELECT FROM granary_entries WHERE member = granary_feeds.member AND sequence = next_sequence - 1))
     RETURNING member
 ), added AS (
     INSERT INTO granary_entries (member, sequence, time, account, kind, counterparty, asset, amount, held_amount, balance, held,
