@@ -148,6 +148,46 @@ class BankFileEnquiriesIT extends GatewayFixture {
     }
 
     @Test
+    void aFileWithAnotherDateIsAnotherFile() {
+        String january = paying("rent", payer, List.of(new Payment("A", payee, "1")));
+        String february = january.replace("<Dt>2020-01", "<Dt>2020-02");
+        openAndDie(january);
+
+        assertThat(pay(february).statuses()).isEqualTo("RJCT DU01");
+        assertThat(pay(january).statuses()).isEqualTo("ACSC ACSC");
+        assertThat(pay(february).statuses()).isEqualTo("RJCT DU01");
+    }
+
+    @Test
+    void aFileInAnotherOrderAndWithOtherLabelsIsTheSameFile() {
+        List<Payment> payments = IntStream.range(0, 100)
+                .mapToObj(row -> new Payment("E" + row * 37 % 100, payee, row % 3 == 1 ? "5000" : "1"))
+                .toList();
+        String first = paying("sorted", payer, payments);
+        String again = paying("sorted", payer, payments.reversed()).replace("<PmtInfId>1", "<PmtInfId>2");
+        openAndDie(first);
+
+        assertThat(pay(again).statuses()).isEqualTo("PART" + " ACSC ACSC RJCT AM04".repeat(33) + " ACSC");
+        assertThat(statuses(gateway.get(FILES + "sorted").ok()))
+                .isEqualTo(pay(first).statuses())
+                .isEqualTo("PART" + " ACSC RJCT AM04 ACSC".repeat(33) + " ACSC");
+        assertThat(pay(again).all("//AcctSvcrRef"))
+                .isEqualTo(pay(first).all("//AcctSvcrRef").reversed());
+        assertThat(gateway.balance(payee)).isEqualTo("67.00");
+    }
+
+    @Test
+    void aDebtorsNumberUnderAnotherSchemeOrIssuerDebitsNobody() {
+        String number = "<Id>" + payer + "</Id>";
+        for (String foreign : List.of("<SchmeNm><Prtry>BGNR</Prtry></SchmeNm>", "<Issr>Giro centre</Issr>")) {
+            String file = paying("giro" + foreign.length(), payer, List.of(new Payment("A", payee, "1")));
+
+            assertThat(pay(file.replace(number, number + foreign)).statuses()).isEqualTo("RJCT RJCT AC02");
+        }
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+    }
+
+    @Test
     void aRejectionStandsWhenItsCauseHasGone() throws IOException {
         String unknown = byIban(paying("unknown", payer, List.of(new Payment("A", payee, "1"))));
         String block = unknown.substring(unknown.indexOf("<PmtInf>"));

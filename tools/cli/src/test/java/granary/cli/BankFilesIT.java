@@ -168,8 +168,13 @@ class BankFilesIT extends GatewayFixture {
                 .replaceAll("</?Dt>", "");
         write(file);
 
-        assertThat(terminal.run("pay ~/file.xml --check").json(ExitCode.UNKNOWN).get("rejected"))
+        assertThat(terminal.run("pay ~/file.xml --check --report ~/forecast.xml")
+                        .json(ExitCode.UNKNOWN)
+                        .get("rejected"))
                 .hasSize(4);
+        assertThat(BankMessage.of(Files.readString(terminal.dir().resolve("forecast.xml")))
+                        .statuses())
+                .isEqualTo("PDNG PDNG FF08 PDNG AM12 PDNG AM12 PDNG AM03 ACTC ACTC ACTC");
         assertThat(gateway.balance(payee)).isEqualTo("0.00");
         BankMessage report = pay(file);
         assertThat(report.name()).isEqualTo("pain.002.001.03");

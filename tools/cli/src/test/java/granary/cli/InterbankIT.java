@@ -1,13 +1,22 @@
 package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.sun.net.httpserver.HttpServer;
+import granary.backoffice.files.FileLog;
+import granary.backoffice.files.FilePayer;
+import granary.backoffice.files.Mandate;
+import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.Pain001;
+import granary.backoffice.iso20022.Pain002;
 import granary.cli.GatewayCaller.Reply;
+import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.interbank.Netting;
 import granary.client.interbank.RouteFile;
+import granary.client.keys.PaymentKeys;
 import granary.gateway.Credentials;
 import granary.gateway.Gateway;
 import granary.gateway.GatewayConfig;
@@ -17,6 +26,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Keyring;
@@ -36,6 +46,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -247,6 +258,49 @@ class InterbankIT extends GatewayFixture {
         assertThat(initiate("two", first, third)).isEqualTo("PART RJCT AM05 ACSC");
 
         assertThat(balances(north.customer, south.out, south.customer)).containsExactly("500.00", "0.00", "1500.00");
+    }
+
+    /** The payer asks its mandate about the repeat in the middle of planning, which is when the other file pays. */
+    @Test
+    void aPaymentThatAnotherFilePaysMeanwhileIsARepeat() throws IOException {
+        var shared = new BankMessage.Payment("A", south.customer, "300.00");
+        var repeat = new BankMessage.Payment("B", south.customer, "1.00");
+        south.offerRouteTo(north);
+        initiate("earlier", repeat, new BankMessage.Payment("C", south.customer, "999.00"));
+        var overtaken = new Mandate() {
+            boolean isOpen;
+            String urgent = "";
+
+            @Override
+            public void beginSending() {
+                isOpen = true;
+            }
+
+            @Override
+            public void requireDebtor(long account) {
+                if (isOpen && urgent.isEmpty()) {
+                    urgent = assertDoesNotThrow(() -> initiate("urgent", shared, repeat));
+                }
+            }
+        };
+        String day = BankMessage.paying(code + "-day", north.customer, List.of(shared, repeat));
+
+        try (LedgerAccess ledger = LedgerAccess.open(north.terminal.dir());
+                var session = new ClientSession(ledger, ledger.defaultMember())) {
+            var payer = new FilePayer(
+                    new FileLog(session.paymentKeys(KeyLog.FILES, TIMEOUT, _ -> {})),
+                    session.client(),
+                    ledger.wallet(),
+                    IbanTable.read(dir.resolve(IbanTable.FILE)),
+                    new RouteFile(ledger.dir()).read(),
+                    overtaken,
+                    Clock.systemUTC(),
+                    PaymentKeys.within(TIMEOUT));
+            var report = payer.pay(Pain001.read(day.replace("USD", "XXX").getBytes(StandardCharsets.UTF_8)));
+
+            assertThat(overtaken.urgent).isEqualTo("PART ACSC RJCT AM05");
+            assertThat(BankMessage.of(Pain002.write(report, 0)).statuses()).isEqualTo("RJCT RJCT AM05 RJCT AM05");
+        }
     }
 
     @Test

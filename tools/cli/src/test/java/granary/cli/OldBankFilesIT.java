@@ -8,6 +8,7 @@ import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,12 +36,22 @@ class OldBankFilesIT {
                 assertThat(pay(ledger, file).all(ANSWER)).isEqualTo(first.all(ANSWER));
                 assertThat(pay(ledger, file.replace("TICKET", "OTHER")).statuses())
                         .isEqualTo("RJCT DU01");
+                assertThat(pay(ledger, file.replace("<Dt>2027-01", "<Dt>2027-02"))
+                                .statuses())
+                        .isEqualTo("RJCT DU01");
             }
             String file = Files.readString(ledger.recorded("files/by-gateway.xml"));
             assertThat(pay(ledger, file.replace("BY-GATEWAY", "ANEW").replace("77.00", "78.00"))
                             .statuses())
                     .isEqualTo("RJCT RJCT AM05 RJCT DU04 RJCT AM04");
             ledger.granary.run("payment cancel --message BY-COMMAND").json(ExitCode.REFUSED);
+            if (journalIsLost) {
+                Files.writeString(ledger.granary.dir().resolve("ibans.csv"), "DE021001,220");
+                String moved = BankMessage.paying(
+                                "MOVED", 220, List.of(new BankMessage.Payment("TICKET-2", 221, "77.00")))
+                        .replace("<Othr><Id>220</Id></Othr>", "<IBAN>DE021001</IBAN>");
+                assertThat(pay(ledger, moved).statuses()).isEqualTo("RJCT RJCT DU04");
+            }
             ledger.assertNothingHasMoved();
         }
     }

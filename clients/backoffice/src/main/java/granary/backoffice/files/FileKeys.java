@@ -3,13 +3,13 @@ package granary.backoffice.files;
 import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.keys.PaymentSecret;
 import granary.protocol.codec.Encodable;
 import granary.protocol.crypto.Hash;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.transaction.Operation.Transfer;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,6 +40,16 @@ record FileKeys(PaymentSecret secret) {
     /** Returns the key under which a file with this content is opened or rejected whole. */
     PaymentKey file(String messageId, Fingerprint content) {
         return secret.key("file", out -> out.text(messageId).put(content));
+    }
+
+    /** Returns the key by which any copy of a file finds its opening. */
+    PaymentKey meaning(PaymentInitiation file) {
+        return secret.key("file meaning", out -> out.text(file.messageId()).put(file.meaning()));
+    }
+
+    /** Returns the key whose items hold a {@link FileOrder}. */
+    PaymentKey order(PaymentKey file, Hash meaning) {
+        return secret.key("file order", out -> out.put(file).put(meaning));
     }
 
     PaymentKey item(PaymentKey file, int position) {
@@ -82,14 +92,21 @@ record FileKeys(PaymentSecret secret) {
 
     /** One half covers the accounts and the amount, and the other the text and the date. */
     Fingerprint payment(Transfer transfer, CreditTransfer asked) {
-        return new Fingerprint(
-                half("transfer", transfer),
-                half("purpose", out -> out.text(asked.reference().remittance()).text(asked.requestedDate())));
+        return new Fingerprint(half("transfer", transfer), purpose(asked));
+    }
+
+    /** Whether a payment's fingerprint has this one's text and date. */
+    boolean hasPurposeOf(CreditTransfer asked, Fingerprint payment) {
+        return payment.low() == purpose(asked);
     }
 
     /** Version 0.2 kept no date, and of the text only what the ledger has. */
     Fingerprint oldPayment(Transfer transfer, String ledgerReference) {
-        return new Fingerprint(half("transfer", transfer), half("reference", out -> out.text(ledgerReference)));
+        return new Fingerprint(half("transfer", transfer), reference(ledgerReference));
+    }
+
+    boolean hasOldReferenceOf(CreditTransfer asked, Fingerprint oldPayment) {
+        return oldPayment.low() == reference(asked.reference().forLedger());
     }
 
     /** Some generators reuse their ids, so only a payment that differs in nothing is said to be the one that was paid. */
@@ -98,14 +115,20 @@ record FileKeys(PaymentSecret secret) {
         if (own.high() != paid.high()) {
             return Likeness.OTHER;
         }
-        boolean wasDue =
-                asked.notBefore().atZone(ZoneId.systemDefault()).toInstant().toEpochMilli() <= paidMillis;
-        return own.equals(paid)
-                        || (wasDue
-                                && oldPayment(transfer, asked.reference().forLedger())
-                                        .equals(paid))
+        return own.equals(paid) || (asked.date().hasComeBy(paidMillis) && hasOldReferenceOf(asked, paid))
                 ? Likeness.SAME
                 : Likeness.UNCLEAR;
+    }
+
+    private long purpose(CreditTransfer asked) {
+        return half(
+                "purpose",
+                out -> out.text(asked.reference().remittance())
+                        .text(asked.date().written()));
+    }
+
+    private long reference(String ledgerReference) {
+        return half("reference", out -> out.text(ledgerReference));
     }
 
     private long half(String kind, Encodable content) {

@@ -50,10 +50,11 @@ public record FilePayer(
         Supplier<Duration> timeLeft) {
     /** Opens the file unless that has been done, and decides whatever of it is undecided. */
     public StatusReport pay(PaymentInitiation file) {
+        mandate.beginSending();
         debtorsOf(file).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);
-        FileStanding standing = FileStanding.in(view, log, file);
+        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
         if (standing instanceof Unused) {
             standing =
                     file.miscount().map(miscount -> refuse(file, miscount)).orElseGet(() -> open(file, view, counted));
@@ -70,18 +71,23 @@ public record FilePayer(
     public StatusReport check(PaymentInitiation file) {
         debtorsOf(file).forEach(mandate::requireDebtor);
         KeyView view = log.keys().viewNow(timeLeft);
-        FileStanding standing = FileStanding.in(view, log, file);
+        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
         Optional<Rejection> rejection = switch (standing) {
             case Refused refused -> Optional.of(refused.rejection());
             case Open _ -> Optional.empty();
-            case Unused _ -> file.miscount().or(() -> twinIn(file).map(twin -> FileStanding.rejection(twin, file)));
+            case Unused _ -> file.miscount();
         };
         if (rejection.isPresent()) {
             return StatusReport.rejecting(file, rejection.get(), view.height());
         }
+        Optional<Declined> twin = standing instanceof Unused ? twinIn(file) : Optional.empty();
+        if (twin.isPresent()) {
+            var forecast = new PaymentStatus.Unacceptable(FileStanding.rejection(twin.get(), file));
+            return StatusReport.of(file, Collections.nCopies(file.transfers().size(), forecast), view.height());
+        }
         Open open = standing instanceof Open known
                 ? known
-                : new Open(FileStanding.keyOf(file, log.names()), Optional.empty());
+                : Open.asListed(FileStanding.keyOf(file, log.names()), file, Optional.empty());
         // What a file that is under way would reject now, another payer may be paying.
         boolean isUnderWay = standing instanceof Open && open.forgotten().isEmpty();
         List<PaymentStatus> undecided = isUnderWay
@@ -96,24 +102,30 @@ public record FilePayer(
      */
     private FileStanding refuse(PaymentInitiation file, Rejection miscount) {
         KeyView view = log.keys().viewNow(timeLeft);
-        FileStanding standing = FileStanding.in(view, log, file);
+        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
         return standing instanceof Unused ? new Refused(miscount, view.height()) : standing;
     }
 
     /** Leaves the file unused, as far as is known, if the time runs out. */
     private FileStanding open(PaymentInitiation file, KeyView view, Set<CreditTransfer> counted) {
         Optional<Declined> twin = twinIn(file);
+        PaymentKey key = FileStanding.keyOf(file, log.names());
         if (twin.isEmpty()) {
             new PaymentPlan(this, view, file.transfers(), Optional.empty()).spend(counted);
+            if (!new FileOrder(log, key, file).write(mandate, timeLeft)) {
+                return new Unused();
+            }
         }
-        PaymentKey key = FileStanding.keyOf(file, log.names());
         List<KeyAnswer> answers = log.keys().use(List.of(key), timeLeft, attempt -> {
             mandate.beginSending();
             return attempt.signNotes(List.of(opening(attempt, file, twin)));
         });
-        return answers.getFirst() instanceof KeyAnswer.Used used
-                ? FileStanding.of(used.use(), key, file)
-                : new Unused();
+        if (!(answers.getFirst() instanceof KeyAnswer.Used used)) {
+            return new Unused();
+        }
+        return used.use().keys().contains(log.names().meaning(file))
+                ? Open.asListed(key, file, Optional.empty())
+                : FileStanding.in(log.keys().viewNow(timeLeft), log, file, timeLeft);
     }
 
     private TransactionBody opening(Attempt attempt, PaymentInitiation file, Optional<Declined> twin) {
@@ -126,7 +138,7 @@ public record FilePayer(
         return attempt.note(
                 0,
                 log.names().content(file.digest()),
-                declined.isPresent() ? List.of() : List.of(message),
+                declined.isPresent() ? List.of() : List.of(message, log.names().meaning(file)),
                 record.toNote());
     }
 
@@ -144,13 +156,13 @@ public record FilePayer(
             log.keys().viewNow(timeLeft);
         }
         List<PaymentKey> keys = undecided.stream()
-                .map(position -> log.names().item(open.key(), position))
+                .map(position -> log.names().item(open.key(), open.positions().get(position)))
                 .toList();
         List<KeyAnswer> answers = log.keys().use(keys, timeLeft, attempt -> {
             List<CreditTransfer> payments = attempt.open().stream()
                     .map(index -> file.transfers().get(undecided.get(index)))
                     .toList();
-            var plan = new PaymentPlan(this, attempt.view(), payments, open.forgotten());
+            var plan = PaymentPlan.toSign(this, attempt.view(), payments, open.forgotten());
             plan.spend(counted);
             mandate.beginSending();
             return plan.sign(attempt);
@@ -174,7 +186,7 @@ public record FilePayer(
                                     .filter(forgotten -> forgotten.hasPaid(asked))
                                     .isPresent()
                             ? view.find(log.names().item(open.key(), position))
-                            : log.item(view, open.key(), position));
+                            : log.item(view, open.key(), open.positions().get(position)));
         }
         return uses;
     }
@@ -198,12 +210,19 @@ public record FilePayer(
                         .reduce(floor, Math::max));
     }
 
+    /** What the log has stays true, but a payer's own objection binds nobody until it has been noted. */
     private static List<PaymentStatus> foreseen(PaymentInitiation file, PaymentPlan plan) {
         return IntStream.range(0, plan.steps().size())
-                .mapToObj(position -> plan.steps().get(position) instanceof PaymentPlan.Write write
-                        ? LedgerStatuses.of(
-                                write.record(), Optional.of(file.transfers().get(position)))
-                        : new PaymentStatus.Acceptable())
+                .mapToObj(position -> {
+                    if (!(plan.steps().get(position) instanceof PaymentPlan.Write write)) {
+                        return new PaymentStatus.Acceptable();
+                    }
+                    Optional<CreditTransfer> asked =
+                            Optional.of(file.transfers().get(position));
+                    return write.record() instanceof Declined declined
+                            ? new PaymentStatus.Unacceptable(RejectionTexts.of(declined, asked))
+                            : LedgerStatuses.of(write.record(), asked);
+                })
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package granary.backoffice.files;
 
 import granary.backoffice.files.FileKeys.Likeness;
 import granary.backoffice.iso20022.Rejection.Reason;
+import granary.backoffice.iso20022.RequestedDate;
 import granary.client.keys.Note;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
@@ -39,6 +40,11 @@ sealed interface FileRecord {
             implements FileRecord {
         boolean settled() {
             return outcome.equals(Optional.of(Outcome.SETTLED));
+        }
+
+        /** Whether it ran too early to be a payment with that date. */
+        boolean precedes(RequestedDate date) {
+            return outcome.isPresent() && !date.mayHaveComeBy(timeMillis);
         }
     }
 

@@ -49,8 +49,11 @@ record ForgottenFile(FileKeys names, Map<CreditTransfer, KeyUse> found) {
                         matches.add(use);
                     });
         }
+        boolean isForLater = found.entrySet().stream()
+                .anyMatch(match -> FileRecord.of(match.getValue()) instanceof Ran ran
+                        && ran.precedes(match.getKey().date()));
         // A file that has one payment twice was never paid.
-        return found.isEmpty() || Set.copyOf(matches).size() < matches.size()
+        return found.isEmpty() || isForLater || Set.copyOf(matches).size() < matches.size()
                 ? Optional.empty()
                 : Optional.of(new ForgottenFile(log.names(), found));
     }
@@ -77,9 +80,8 @@ record ForgottenFile(FileKeys names, Map<CreditTransfer, KeyUse> found) {
 
     /** The debtor's IBAN may have moved since, and version 0.2 took more creditors' numbers for the ledger's. */
     private static CreditTransfer asItWasRead(CreditTransfer asked, long debtor) {
-        AccountName creditor = asked.creditor();
         return asked.between(
                 new AccountName(Scheme.LEDGER, Long.toString(debtor)),
-                creditor.scheme() == Scheme.IBAN ? creditor : new AccountName(Scheme.LEDGER, creditor.id()));
+                asked.creditor().withoutScheme());
     }
 }

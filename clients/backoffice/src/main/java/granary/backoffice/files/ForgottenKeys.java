@@ -66,6 +66,11 @@ record ForgottenKeys(PaymentSecret secret, OldIds ids) {
         return byTag(tagIn(signed), endToEndId);
     }
 
+    /** Returns where a payment of any debtor would be, since only a journal knew which IBANs that debtor had. */
+    PaymentKey ofAnyDebtor(String endToEndId, long amount) {
+        return secret.key("forgotten amount", out -> out.text(endToEndId).i64(amount));
+    }
+
     /** Whether the id's check bits are those of this payment of its origin. */
     boolean fits(TransactionKey signed, String endToEndId) {
         long check = ids.fingerprint("payment/" + signed.origin() + "/" + endToEndId);
@@ -101,7 +106,7 @@ record ForgottenKeys(PaymentSecret secret, OldIds ids) {
 
     /** A payment took the second tag if an earlier one of its file had the first. */
     private List<Long> tagsOf(AccountName debtor, String endToEndId) {
-        long hash = ids.fingerprint("name/" + debtor.scheme() + "/" + debtor.id() + "/" + endToEndId);
+        long hash = ids.fingerprint("name/" + debtor.withoutScheme().scheme() + "/" + debtor.id() + "/" + endToEndId);
         long tag = lowest(PAYMENT_BITS, hash) >>> CHECK_BITS;
         return List.of(tag, tag ^ 1);
     }

@@ -33,7 +33,7 @@ public interface Mandate {
     /** Records these transfers, rejections or cancellations, before they are sent. */
     default void signed(List<TransactionKey> transactions) {}
 
-    /** Notes that something is about to be sent, after which no failure may be reported as having done nothing. */
+    /** Checks that the mandate still holds, once a file has arrived and before anything is sent. */
     default void beginSending() {}
 
     /** Counts the answer to a transfer that this request sent. */

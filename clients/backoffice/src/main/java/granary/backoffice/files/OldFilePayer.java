@@ -121,6 +121,7 @@ public final class OldFilePayer implements OldPayer {
         var keys = new ArrayList<>(List.of(
                 names.byNumber(debtor, id), forgotten.byName(trace.key(), id), forgotten.item(trace.key(), true)));
         ibansEver.getOrDefault(debtor, Set.of()).forEach(iban -> keys.add(names.byIban(iban, id)));
+        keys.add(forgotten.ofAnyDebtor(id, trace.payment().get().amount()));
         Fingerprint paid = names.oldPayment(trace.payment().get(), reference);
         return Stream.concat(keys.stream().map(key -> note(key, paid, ran(ended))), Stream.of(message));
     }

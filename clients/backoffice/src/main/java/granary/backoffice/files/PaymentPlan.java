@@ -22,9 +22,10 @@ import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.register.Account;
+import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import java.time.LocalDateTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
@@ -40,6 +42,8 @@ import java.util.function.Function;
  * since whatever first uses a payment's key decides it.
  */
 final class PaymentPlan {
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
     sealed interface Step {}
 
     record Pay(CreditTransfer asked, Payable payable, Optional<Route> route, List<PaymentKey> guards) implements Step {}
@@ -57,13 +61,16 @@ final class PaymentPlan {
     private final PaymentRouter router;
     private final List<Step> steps;
 
+    /** The guards of the payments that the plan takes to be unpaid. */
+    private final List<PaymentKey> unpaid = new ArrayList<>();
+
     /** Reads the accounts, so it waits for the ledger. */
     PaymentPlan(FilePayer payer, KeyView view, List<CreditTransfer> payments, Optional<ForgottenFile> forgotten) {
         this.payer = payer;
         this.view = view;
         names = payer.log().names();
         ProofBundle proofs = ProofBundle.from(genesis(), payer.client(), payer.timeLeft());
-        check = new TransferCheck(proofs, payer.wallet(), payer.ibans(), LocalDateTime.now(payer.clock()));
+        check = new TransferCheck(proofs, payer.wallet(), payer.ibans(), awaitDates(payer, view, payments));
         router = new PaymentRouter(payer.routes(), proofs, payer.wallet());
         steps = routed(payments.stream()
                 .map(asked -> {
@@ -73,6 +80,41 @@ final class PaymentPlan {
                             .orElse(step);
                 })
                 .toList());
+    }
+
+    /**
+     * Returns a plan whose rejections are true. The accounts are read after the view, so they may show what another
+     * file has paid since, such as a route that this very payment has drained. The plan is then made again.
+     */
+    static PaymentPlan toSign(
+            FilePayer payer, KeyView view, List<CreditTransfer> payments, Optional<ForgottenFile> forgotten) {
+        var plan = new PaymentPlan(payer, view, payments, forgotten);
+        while (plan.steps.stream().anyMatch(step -> step instanceof Write write && write.record instanceof Declined)) {
+            KeyView later = payer.log().keys().view(payer.timeLeft());
+            if (plan.unpaid.stream().allMatch(guard -> later.find(guard).isEmpty())) {
+                break;
+            }
+            plan = new PaymentPlan(payer, later, payments, forgotten);
+        }
+        return plan;
+    }
+
+    /** Returns the ledger's time, which decides what is due. It lags, so this waits for what the payer's clock calls due. */
+    private static long awaitDates(FilePayer payer, KeyView view, List<CreditTransfer> payments) {
+        long ownMillis = payer.clock().millis();
+        long ledgerMillis = view.timeMillis();
+        for (CreditTransfer asked : payments) {
+            while (!asked.date().hasComeBy(ledgerMillis) && asked.date().hasComeBy(ownMillis)) {
+                if (payer.timeLeft().get().compareTo(PAUSE) <= 0) {
+                    throw new TradeException(
+                            TradeException.Reason.UNANSWERED,
+                            "ReqdExctnDt has come by this machine's clock, but not yet by the ledger's");
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+                ledgerMillis = payer.log().keys().viewNow(payer.timeLeft()).timeMillis();
+            }
+        }
+        return ledgerMillis;
     }
 
     List<Step> steps() {
@@ -153,6 +195,7 @@ final class PaymentPlan {
                             payer.mandate().requireDebtor(paid.transaction().origin()));
             return new Write(record, taken.fingerprint(), guards.free());
         }
+        unpaid.addAll(keys);
         return switch (checked) {
             case Unpayable unpayable -> new Write(unpayable.declined());
             case Payable payable
@@ -161,8 +204,22 @@ final class PaymentPlan {
                         TradeException.Reason.TOO_LARGE,
                         "%s gives account %d more than %d IBANs, which is the most that a debtor may have"
                                 .formatted(IbanTable.FILE, payable.transfer().from(), Guards.MAX - 1));
+            case Payable payable
+            when mayBeForgotten(asked, payable.transfer()) ->
+                new Write(new Declined(
+                        Reason.DUPLICATE_END_TO_END_ID,
+                        "0.2.0 lost which IBANs its debtor had. If this one is new, give it a new id"));
             case Payable payable -> new Pay(asked, payable, Optional.empty(), keys);
         };
+    }
+
+    /** Whether version 0.2 paid this id and amount from an account that may then have had one of the debtor's IBANs. */
+    private boolean mayBeForgotten(CreditTransfer asked, Transfer transfer) {
+        return !payer.ibans().ibansOf(transfer.from()).isEmpty()
+                && payer.log()
+                        .forgotten()
+                        .flatMap(old -> view.find(old.ofAnyDebtor(asked.endToEndId(), transfer.amount())))
+                        .isPresent();
     }
 
     /** Repeats have been rejected first, or a payment that was paid could be reported as too large for its route. */

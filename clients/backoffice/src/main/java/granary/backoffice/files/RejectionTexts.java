@@ -15,9 +15,10 @@ final class RejectionTexts {
     static Rejection of(Declined declined, Optional<CreditTransfer> asked) {
         String words = switch (declined.reason()) {
             case INVALID_DEBTOR_ACCOUNT_NUMBER ->
-                asked.map(payment -> unknown(payment.debtor())).orElse("the debtor's account is unknown");
+                asked.map(payment -> unknown(payment.debtor(), "")).orElse("the debtor's account is unknown");
             case INVALID_CREDITOR_ACCOUNT_NUMBER ->
-                asked.map(payment -> unknown(payment.creditor())).orElse("the creditor's account is unknown");
+                asked.map(payment -> unknown(payment.creditor(), "CdtrAgt is not the same as DbtrAgt, or "))
+                        .orElse("the creditor's account is unknown");
             case TRANSACTION_NOT_SUPPORTED ->
                 asked.flatMap(CreditTransfer::unsupported).orElse("the ledger cannot do what it asks for");
             case INVALID_END_TO_END_ID ->
@@ -36,12 +37,12 @@ final class RejectionTexts {
         return declined.reason().because(declined.argument().isEmpty() ? words : words + ": " + declined.argument());
     }
 
-    private static String unknown(AccountName name) {
+    private static String unknown(AccountName name, String otherCause) {
         return switch (name.scheme()) {
             case IBAN -> name.id() + " is not in " + IbanTable.FILE;
             case LEDGER -> "the ledger has no account '" + name.id() + "'";
             case FOREIGN, DOUBTFUL ->
-                "CdtrAgt is not the same as DbtrAgt, or the file names another bank or scheme for the account."
+                otherCause + "the file names another bank or scheme for the account."
                         + " If %s is a number in the ledger, give it the scheme GRANARY".formatted(name.id());
         };
     }

@@ -13,7 +13,6 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation.Transfer;
-import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +40,14 @@ final class TransferCheck {
     private final ProofBundle proofBundle;
     private final Wallet wallet;
     private final IbanTable ibans;
-    private final LocalDateTime now;
+    private final long ledgerMillis;
     private final Map<Long, List<Signer>> signers = new HashMap<>();
 
-    TransferCheck(ProofBundle proofBundle, Wallet wallet, IbanTable ibans, LocalDateTime now) {
+    TransferCheck(ProofBundle proofBundle, Wallet wallet, IbanTable ibans, long ledgerMillis) {
         this.proofBundle = proofBundle;
         this.wallet = wallet;
         this.ibans = ibans;
-        this.now = now;
+        this.ledgerMillis = ledgerMillis;
     }
 
     Result check(CreditTransfer asked) {
@@ -65,7 +64,9 @@ final class TransferCheck {
         if (!asked.reference().hasUsableId()) {
             return Optional.of(Reason.INVALID_END_TO_END_ID);
         }
-        return asked.notBefore().isAfter(now) ? Optional.of(Reason.EXECUTION_DATE_TOO_FAR_IN_FUTURE) : Optional.empty();
+        return asked.date().hasComeBy(ledgerMillis)
+                ? Optional.empty()
+                : Optional.of(Reason.EXECUTION_DATE_TOO_FAR_IN_FUTURE);
     }
 
     private Result checkTransfer(CreditTransfer asked) {

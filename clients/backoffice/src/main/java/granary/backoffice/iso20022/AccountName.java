@@ -29,6 +29,11 @@ public record AccountName(Scheme scheme, String id) implements Encodable {
                 Scheme.IBAN, SPACES.matcher(written).replaceAll("").toUpperCase(Locale.ROOT));
     }
 
+    /** Earlier releases took every debtor's number for the ledger's, and named keys after it. */
+    public AccountName withoutScheme() {
+        return scheme == Scheme.IBAN ? this : new AccountName(Scheme.LEDGER, id);
+    }
+
     /** Writes two spellings of one name alike. */
     @Override
     public void write(LayoutWriter out) {

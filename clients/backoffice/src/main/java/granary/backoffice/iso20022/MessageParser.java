@@ -159,7 +159,11 @@ final class MessageParser extends XMLFilterImpl {
             countName(text.toString());
         }
         (open.isEmpty() ? roots : open.element().children)
-                .add(new ParsedElement(name, text.toString().strip(), ended.currency, List.copyOf(ended.children)));
+                .add(new ParsedElement(
+                        name,
+                        ended.children.isEmpty() ? text.toString() : "",
+                        ended.currency,
+                        List.copyOf(ended.children)));
         text.setLength(0);
     }
 

@@ -37,7 +37,7 @@ final class OldDigest {
                 CreditTransfer asked = next.next();
                 AccountName creditor =
                         account(payment, "CdtrAcct", !bank(payment, "CdtrAgt").allMatch(bank::contains));
-                out.text(asked.blockId()).text(asked.instructionId().orElse(""));
+                asked.labels().writeGeneratorsIds(out);
                 out.text(asked.endToEndId()).text(asked.reference().remittance());
                 Stream.of(debtor, creditor)
                         .forEach(name -> out.text(name.scheme().name()).text(name.id()));

@@ -4,16 +4,9 @@ import granary.backoffice.iso20022.AccountName.Scheme;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.protocol.codec.MalformedException;
 import java.math.BigDecimal;
-import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
-import java.time.format.ResolverStyle;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,23 +31,12 @@ public final class Pain001 {
             .toList();
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Cc}]+");
 
-    /** The schema allows any number of decimal places, and 24:00:00 for the end of a day. */
-    private static final Pattern BELOW_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
-
-    private static final DateTimeFormatter DATE_TIME =
-            DateTimeFormatter.ISO_DATE_TIME.withResolverStyle(ResolverStyle.SMART);
-
     /**
      * The terms that a {@code PmtInf} sets for all its payments. They are read once, because each search of a block
      * scans all its payments.
      */
     private record BlockTerms(
-            String id,
-            AccountName debtor,
-            BankAgent bank,
-            String requestedDate,
-            LocalDateTime notBefore,
-            Optional<String> unsupported) {}
+            String id, AccountName debtor, BankAgent bank, RequestedDate date, Optional<String> unsupported) {}
 
     private Pain001() {}
 
@@ -75,7 +57,7 @@ public final class Pain001 {
                                         miscounts("PmtInf " + id(block, "PmtInfId"), block, block.all("CdtTrfTxInf"))))
                 .findFirst();
         return new PaymentInitiation(
-                parsed.name(), id(message, "GrpHdr/MsgId"), transfers, miscount, OldDigest.of(message, transfers));
+                parsed.name(), label(message, "GrpHdr/MsgId"), transfers, miscount, OldDigest.of(message, transfers));
     }
 
     /** {@code ReqdExctnDt} is a date until version 07, and later a choice between a date and a time. */
@@ -83,11 +65,10 @@ public final class Pain001 {
         ParsedElement requested = block.get("ReqdExctnDt");
         ParsedElement date = requested.text().isEmpty() ? onlyChild(requested) : requested;
         var terms = new BlockTerms(
-                id(block, "PmtInfId"),
-                account(block, "DbtrAcct", _ -> Scheme.LEDGER),
+                label(block, "PmtInfId"),
+                account(block, "DbtrAcct", () -> Scheme.LEDGER),
                 BankAgent.in(block, "DbtrAgt"),
-                date.text(),
-                notBefore(date),
+                RequestedDate.in(date),
                 unsupported(block));
         return block.all("CdtTrfTxInf").map(payment -> transfer(terms, payment));
     }
@@ -95,15 +76,16 @@ public final class Pain001 {
     private static CreditTransfer transfer(BlockTerms block, ParsedElement payment) {
         ParsedElement amount = amount(payment);
         return new CreditTransfer(
-                block.id,
-                payment.text("PmtId/InstrId").map(_ -> id(payment, "PmtId/InstrId")),
+                new CreditTransfer.Labels(
+                        block.id,
+                        payment.text("PmtId/InstrId").map(_ -> label(payment, "PmtId/InstrId")),
+                        label(payment, "PmtId/EndToEndId")),
                 new PaymentReference(id(payment, "PmtId/EndToEndId"), remittance(payment)),
                 block.debtor,
-                account(payment, "CdtrAcct", number -> schemeOf(number, payment, block.bank)),
+                account(payment, "CdtrAcct", () -> schemeByAgents(payment, block.bank)),
                 new BigDecimal(amount.text()),
                 amount.currency(),
-                block.requestedDate,
-                block.notBefore,
+                block.date,
                 block.unsupported.or(() -> unsupported(payment)));
     }
 
@@ -113,12 +95,19 @@ public final class Pain001 {
                 .orElseThrow(() -> new MalformedException(path + " must have 1 to 35 characters"));
     }
 
+    /** Returns an id as it was sent, unless its spaces make it too long for a report. */
+    private static String label(ParsedElement parent, String path) {
+        String id = id(parent, path);
+        String written = parent.get(path).written();
+        return written.length() <= PaymentReference.MAX_ID_CHARS ? written : id;
+    }
+
     private static ParsedElement amount(ParsedElement payment) {
         ParsedElement chosen = onlyChild(payment.get("Amt"));
         return chosen.find("Amt").orElse(chosen);
     }
 
-    private static AccountName account(ParsedElement parent, String name, Function<ParsedElement, Scheme> ofNumber) {
+    private static AccountName account(ParsedElement parent, String name, Supplier<Scheme> ofPlainNumber) {
         Optional<ParsedElement> given = parent.find(name + "/Id").map(Pain001::onlyChild);
         if (given.isEmpty()) {
             return new AccountName(Scheme.LEDGER, "");
@@ -126,22 +115,28 @@ public final class Pain001 {
         ParsedElement id = given.get();
         return id.name().equals("IBAN")
                 ? AccountName.iban(id(parent, name + "/Id/IBAN"))
-                : new AccountName(ofNumber.apply(id), id(id, "Id"));
+                : new AccountName(statedScheme(id).orElseGet(ofPlainNumber), id(id, "Id"));
     }
 
-    /** A creditor's number is the ledger's if the file says so, or says nothing that would make it somebody else's. */
-    private static Scheme schemeOf(ParsedElement number, ParsedElement payment, BankAgent debtorsBank) {
-        Optional<String> scheme = number.text("SchmeNm/Prtry").or(() -> number.text("SchmeNm/Cd"));
-        if (scheme.equals(Optional.of(LEDGER_SCHEME))) {
-            return Scheme.LEDGER;
+    /** Returns whose number it is, if its own scheme or issuer says so. */
+    private static Optional<Scheme> statedScheme(ParsedElement number) {
+        String scheme =
+                number.text("SchmeNm/Prtry").or(() -> number.text("SchmeNm/Cd")).orElse(PLAIN_SCHEME);
+        if (scheme.equals(LEDGER_SCHEME)) {
+            return Optional.of(Scheme.LEDGER);
         }
+        return scheme.equals(PLAIN_SCHEME) && number.text("Issr").isEmpty()
+                ? Optional.empty()
+                : Optional.of(Scheme.FOREIGN);
+    }
+
+    /** A creditor's plain number is the ledger's only at the debtor's own bank. */
+    private static Scheme schemeByAgents(ParsedElement payment, BankAgent debtorsBank) {
         List<BankAgent> otherBanks = Stream.of("IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3", "CdtrAgt")
                 .map(agent -> BankAgent.in(payment, agent))
                 .filter(agent -> !agent.isAbsentOr(debtorsBank))
                 .toList();
-        if (!scheme.orElse(PLAIN_SCHEME).equals(PLAIN_SCHEME)
-                || number.text("Issr").isPresent()
-                || !otherBanks.stream().allMatch(debtorsBank::sharesCodesWith)) {
+        if (!otherBanks.stream().allMatch(debtorsBank::sharesCodesWith)) {
             return Scheme.FOREIGN;
         }
         return otherBanks.isEmpty() ? Scheme.LEDGER : Scheme.DOUBTFUL;
@@ -154,21 +149,6 @@ public final class Pain001 {
                 .map(ParsedElement::text)
                 .collect(Collectors.joining(" "));
         return SPACES.matcher(text).replaceAll(" ").strip();
-    }
-
-    private static LocalDateTime notBefore(ParsedElement given) {
-        try {
-            if (!given.name().equals("DtTm")) {
-                return LocalDate.parse(given.text(), DateTimeFormatter.ISO_DATE).atStartOfDay();
-            }
-            var moment = DATE_TIME.parseBest(
-                    BELOW_NANOS.matcher(given.text()).replaceFirst(""), OffsetDateTime::from, LocalDateTime::from);
-            return moment instanceof OffsetDateTime zoned
-                    ? zoned.atZoneSameInstant(ZoneId.systemDefault()).toLocalDateTime()
-                    : LocalDateTime.from(moment);
-        } catch (DateTimeException _) {
-            throw new MalformedException("ReqdExctnDt must be a date such as 2027-09-30");
-        }
     }
 
     private static Optional<String> unsupported(ParsedElement blockOrPayment) {

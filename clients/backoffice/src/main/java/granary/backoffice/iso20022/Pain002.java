@@ -36,7 +36,7 @@ public final class Pain002 {
     public static XmlDocument of(StatusReport report, long nowMillis) {
         PaymentInitiation file = report.file();
         var group = new OriginalGroupHeader17()
-                .setOrgnlMsgId(file.messageId())
+                .setOrgnlMsgId(file.sentMessageId())
                 .setOrgnlMsgNmId(file.messageName())
                 .setOrgnlNbOfTxs(Integer.toString(file.transfers().size()))
                 .setGrpSts(report.code());
@@ -50,7 +50,9 @@ public final class Pain002 {
         IntStream.range(0, report.statuses().size())
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        place -> file.transfers().get(place).blockId(), LinkedHashMap::new, Collectors.toList()))
+                        place -> file.transfers().get(place).labels().blockId(),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
                 .forEach((blockId, places) -> message.addOrgnlPmtInfAndSts(block(blockId, places, report)));
         return WRITER.document(file.messageName().endsWith(".03") ? "pain.002.001.03" : "pain.002.001.10", message);
     }
@@ -60,7 +62,8 @@ public final class Pain002 {
         LayoutWriter content = new LayoutWriter()
                 .text(report.file().messageId())
                 .put(report.file().digest());
-        report.rejection().ifPresent(content::put);
+        report.rejection()
+                .ifPresent(rejection -> content.put(rejection).put(report.file().meaning()));
         report.statuses().forEach(status -> content.text(status.code()));
         return MessageWriter.idOf(content);
     }
@@ -77,15 +80,18 @@ public final class Pain002 {
 
     private static PaymentTransaction105 payment(CreditTransfer transfer, PaymentStatus status) {
         var payment = new PaymentTransaction105()
-                .setOrgnlEndToEndId(transfer.endToEndId())
+                .setOrgnlEndToEndId(transfer.labels().endToEndId())
                 .setTxSts(status.code());
-        transfer.instructionId().ifPresent(payment::setOrgnlInstrId);
+        transfer.labels().instructionId().ifPresent(payment::setOrgnlInstrId);
         status.transaction().map(MessageWriter::servicerReference).ifPresent(payment::setAcctSvcrRef);
         if (status instanceof PaymentStatus.Settled settled) {
             payment.setAccptncDtTm(MessageWriter.time(settled.timeMillis()));
         }
         if (status instanceof PaymentStatus.Rejected rejected) {
             payment.addStsRsnInf(reason(rejected.rejection()));
+        } else if (status instanceof PaymentStatus.Unacceptable forecast) {
+            payment.addStsRsnInf(
+                    reason(forecast.rejection()).addAddtlInf("this was only a check, so the file may still pay it"));
         } else if (transfer.reference().isCutInLedger()) {
             payment.addStsRsnInf(new StatusReasonInformation12()
                     .addAddtlInf("the remittance text is cut: with the EndToEndId it may have 140 bytes"));

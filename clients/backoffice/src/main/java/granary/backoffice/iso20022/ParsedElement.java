@@ -9,7 +9,11 @@ import java.util.stream.Stream;
  *
  * @param currency the one attribute that the standard uses, or empty
  */
-record ParsedElement(String name, String text, String currency, List<ParsedElement> children) {
+record ParsedElement(String name, String written, String currency, List<ParsedElement> children) {
+    String text() {
+        return written.strip();
+    }
+
     Stream<ParsedElement> all(String path) {
         Stream<ParsedElement> found = Stream.of(this);
         for (String step : path.split("/", -1)) {

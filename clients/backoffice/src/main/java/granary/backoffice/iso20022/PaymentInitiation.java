@@ -3,27 +3,53 @@ package granary.backoffice.iso20022;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A parsed {@code pain.001} payment file, as {@link Pain001} returns it.
  *
  * @param messageName such as {@code pain.001.001.09}
+ * @param sentMessageId with any spaces around it
  * @param miscount the rejection, if the file's counts or control sums disagree with its payments
  * @param oldDigest its digest as version 0.2 computed it
  */
 public record PaymentInitiation(
         String messageName,
-        String messageId,
+        String sentMessageId,
         List<CreditTransfer> transfers,
         Optional<Rejection> miscount,
         Hash oldDigest) {
-    /**
-     * Hashes the payments alone, so a file with other spacing, another creation time or other addresses has the same
-     * digest.
-     */
+    /** It goes into payment keys. Most generators count their ids up, so most files are in this order already. */
+    private static final Comparator<CreditTransfer> ORDER = Comparator.<CreditTransfer>comparingInt(
+                    payment -> payment.endToEndId().length())
+            .thenComparing(CreditTransfer::endToEndId)
+            .thenComparing(CreditTransfer::encode, Arrays::compareUnsigned);
+
+    public String messageId() {
+        return sentMessageId.strip();
+    }
+
+    /** Hashes what the file would pay, and when. Two files with one message id and one meaning are the same file. */
+    public Hash meaning() {
+        return HashDomain.LEAF.hash(out -> sortedPositions().forEach(position -> out.put(transfers.get(position))));
+    }
+
+    /** Hashes the payments as they are listed and labelled, without their dates. It names their keys. */
     public Hash digest() {
-        return HashDomain.LEAF.hash(new LayoutWriter().each(transfers).toArray());
+        var out = new LayoutWriter();
+        transfers.forEach(payment -> payment.writeAsListed(out));
+        return HashDomain.LEAF.hash(out.toArray());
+    }
+
+    /** Returns the payments' positions, in an order that does not depend on the file's. */
+    public List<Integer> sortedPositions() {
+        return IntStream.range(0, transfers.size())
+                .boxed()
+                .sorted(Comparator.comparing(transfers::get, ORDER))
+                .toList();
     }
 }

@@ -13,7 +13,16 @@ public sealed interface PaymentStatus {
         return switch (this) {
             case Settled settled -> Optional.of(settled.key());
             case Rejected rejected -> rejected.key();
-            case Pending _, Acceptable _ -> Optional.empty();
+            case Pending _, Acceptable _, Unacceptable _ -> Optional.empty();
+        };
+    }
+
+    /** Returns why it is rejected, or would be. */
+    default Optional<Rejection> objection() {
+        return switch (this) {
+            case Rejected rejected -> Optional.of(rejected.rejection());
+            case Unacceptable forecast -> Optional.of(forecast.rejection());
+            case Settled _, Pending _, Acceptable _ -> Optional.empty();
         };
     }
 
@@ -41,6 +50,14 @@ public sealed interface PaymentStatus {
         @Override
         public String code() {
             return "RJCT";
+        }
+    }
+
+    /** The file was only checked. This payment would be rejected now, but the cause may be gone when it is sent. */
+    record Unacceptable(Rejection rejection) implements PaymentStatus {
+        @Override
+        public String code() {
+            return "PDNG";
         }
     }
 

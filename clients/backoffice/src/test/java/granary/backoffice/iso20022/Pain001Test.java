@@ -12,8 +12,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,15 +55,13 @@ class Pain001Test {
         assertThat(file.miscount()).isEmpty();
         assertThat(file.transfers())
                 .containsExactly(new CreditTransfer(
-                        "B1",
-                        Optional.of("7"),
+                        new CreditTransfer.Labels("B1", Optional.of("7"), "TICKET-4471"),
                         new PaymentReference("TICKET-4471", "RF18539 Blé, lot 9"),
                         new AccountName(Scheme.IBAN, "DE02100100100006820101"),
                         new AccountName(Scheme.LEDGER, "10075"),
                         new BigDecimal("1250.50"),
                         "USD",
-                        "2027-01-04",
-                        LocalDateTime.of(2027, 1, 4, 0, 0),
+                        new RequestedDate("2027-01-04", LocalDateTime.of(2027, 1, 4, 0, 0), Optional.empty()),
                         Optional.empty()));
     }
 
@@ -319,10 +320,60 @@ class Pain001Test {
     void everyTimeThatTheSchemaAllowsIsRead(String time, LocalDateTime meant) {
         String file = FILE.replace("<Dt>2027-01-04</Dt>", "<DtTm>%s</DtTm>");
 
-        assertThat(read(file.formatted(time)).transfers().getFirst().notBefore())
+        assertThat(read(file.formatted(time)).transfers().getFirst().date().local())
                 .isEqualTo(meant);
         assertThat(read(file.formatted(time + "Z")).transfers()).hasSize(1);
         assertRefused(file.formatted(time.replace("01-04", "02-30")), "dateTime");
+    }
+
+    /** On that night Berlin's clocks show 02:30 at 00:30 UTC, and 02:15 three quarters of an hour later. */
+    @Test
+    void aTimeWithAZoneIsAnInstant() {
+        TimeZone own = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+        try {
+            RequestedDate due = dated("<DtTm>2027-10-31T01:15:00Z</DtTm>")
+                    .transfers()
+                    .getFirst()
+                    .date();
+
+            assertThat(due.hasComeBy(Instant.parse("2027-10-31T00:30:00Z").toEpochMilli()))
+                    .isFalse();
+            assertThat(due.hasComeBy(Instant.parse("2027-10-31T01:15:00Z").toEpochMilli()))
+                    .isTrue();
+        } finally {
+            TimeZone.setDefault(own);
+        }
+    }
+
+    @Test
+    void aDateCountsInAFilesMeaningAndItsSpellingDoesNot() {
+        assertThat(dated("<Dt>2027-01-04-06:00</Dt>").meaning())
+                .isEqualTo(dated("<DtTm>2027-01-04T06:00:00.000Z</DtTm>").meaning())
+                .isNotEqualTo(dated("<Dt>2027-02-04-06:00</Dt>").meaning());
+    }
+
+    /** Files that have been paid have their keys from it. */
+    @Test
+    void theDigestIsWhatItAlwaysWas() {
+        String giro = FILE.replace("<IBAN>DE02100100100006820101</IBAN>", "<Othr><Id>07</Id><Issr>Giro</Issr></Othr>");
+
+        assertThat(read(giro.replace("B1<", "B1 <")).digest())
+                .hasToString("d2d4fee2faa0ff911e2e46e062cc2a3a2f6022185d5898b84999dafc12bced3a");
+    }
+
+    @Test
+    void aReportGivesIdsBackAsTheyWereSent() {
+        PaymentInitiation file = read(FILE.replaceAll("</(Msg|PmtInf|Instr|EndToEnd)Id>", "  $0"));
+
+        assertThat(file.meaning()).isEqualTo(read(FILE).meaning());
+        assertThat(file.messageId()).isEqualTo("M1");
+        assertThat(Pain002.write(StatusReport.of(file, List.of(new PaymentStatus.Pending()), 0), 0))
+                .contains(">M1  <", ">B1  <", ">7  <", ">TICKET-4471  <");
+    }
+
+    private static PaymentInitiation dated(String date) {
+        return read(FILE.replace("<Dt>2027-01-04</Dt>", date));
     }
 
     @Test

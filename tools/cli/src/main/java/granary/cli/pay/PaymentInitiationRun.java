@@ -118,24 +118,24 @@ final class PaymentInitiationRun {
         long acceptable = report.count(PaymentStatus.Acceptable.class);
         return report.rejection()
                 .map(rejection -> "The file is rejected, and nothing was signed for it. " + rejection + ".")
-                .orElse("%s: %,d of %,d payments %s, and %,d rejected."
+                .orElse("%s: %,d of %,d payments %s, and %,d %s."
                         .formatted(
                                 report.file().messageId(),
                                 acceptable + report.count(PaymentStatus.Settled.class),
                                 report.statuses().size(),
                                 acceptable > 0 ? "would be signed" : "are settled",
-                                report.count(PaymentStatus.Rejected.class)));
+                                rejected(report).size(),
+                                report.count(PaymentStatus.Unacceptable.class) > 0 ? "would be rejected" : "rejected"));
     }
 
     private static List<RejectedPayment> rejected(StatusReport report) {
         var rejected = new ArrayList<RejectedPayment>();
         for (int place = 0; place < report.statuses().size(); place++) {
-            if (report.statuses().get(place) instanceof PaymentStatus.Rejected status) {
-                rejected.add(new RejectedPayment(
-                        report.file().transfers().get(place).endToEndId(),
-                        status.rejection().code(),
-                        status.rejection().detail()));
-            }
+            String id = report.file().transfers().get(place).endToEndId();
+            report.statuses()
+                    .get(place)
+                    .objection()
+                    .ifPresent(why -> rejected.add(new RejectedPayment(id, why.code(), why.detail())));
         }
         return rejected;
     }

@@ -1,0 +1,67 @@
+package granary.backoffice.files;
+
+import granary.backoffice.iso20022.PaymentInitiation;
+import granary.client.keys.KeyAnswer;
+import granary.client.keys.KeyView;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.keys.PaymentKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Notes the order in which a file listed its payments when it was opened, so that a copy in another order finds their
+ * keys. Each note has the positions of some of the sorted payments, and those that sorting does not move need none.
+ *
+ * @param opened the key of the file as it was opened
+ */
+record FileOrder(FileLog log, PaymentKey opened, PaymentInitiation file) {
+    private static final int POSITIONS_IN_A_NOTE = 47;
+
+    /** Returns whether the order has been saved, which must come before the opening. */
+    boolean write(Mandate mandate, Supplier<Duration> timeLeft) {
+        List<Integer> sorted = file.sortedPositions();
+        PaymentKey notes = log.names().order(opened, file.meaning());
+        var needed = new ArrayList<KeyedNote>();
+        for (int first = 0; first < sorted.size(); first += POSITIONS_IN_A_NOTE) {
+            int end = Math.min(sorted.size(), first + POSITIONS_IN_A_NOTE);
+            if (IntStream.range(first, end).anyMatch(rank -> sorted.get(rank) != rank)) {
+                var out = new LayoutWriter();
+                sorted.subList(first, end).forEach(out::u16);
+                needed.add(new KeyedNote(
+                        log.names().item(notes, first),
+                        KeyedNote.NO_CONTENT,
+                        new Note.Other(Bytes.wrap(out.toArray()))));
+            }
+        }
+        if (needed.isEmpty()) {
+            return true;
+        }
+        mandate.beginSending();
+        return log.keys().write(needed, timeLeft).stream().allMatch(KeyAnswer.Used.class::isInstance);
+    }
+
+    /** Returns the position that each payment had at the opening. The view must be as late as that. */
+    List<Integer> read(KeyView view) {
+        List<Integer> sorted = file.sortedPositions();
+        PaymentKey notes = log.names().order(opened, file.meaning());
+        var positions = new ArrayList<>(sorted);
+        for (int first = 0; first < sorted.size(); first += POSITIONS_IN_A_NOTE) {
+            LayoutReader noted =
+                    view.find(log.names().item(notes, first)).flatMap(Note::in).orElse(null)
+                                    instanceof Note.Other(Bytes content)
+                            ? new LayoutReader(content.array())
+                            : null;
+            for (int rank = first; rank < Math.min(sorted.size(), first + POSITIONS_IN_A_NOTE); rank++) {
+                positions.set(sorted.get(rank), noted == null ? rank : noted.u16());
+            }
+        }
+        return positions;
+    }
+}
