@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 
 /**
@@ -32,6 +34,7 @@ public final class Attempt {
     private final List<PaymentKey> keys;
     private final List<Integer> open;
     private final Map<Integer, Answer> previous;
+    private final Set<Integer> left = ConcurrentHashMap.newKeySet();
 
     Attempt(Claimant claimant, KeyView view, List<PaymentKey> keys, List<Integer> open, Map<Integer, Answer> previous) {
         this.claimant = claimant;
@@ -44,6 +47,15 @@ public final class Attempt {
     /** Returns the indexes of the unused keys, in rising order. */
     public List<Integer> open() {
         return open;
+    }
+
+    /** Leaves an open key unused for the rest of this call, as for a payment that only another payer can sign. */
+    public void leave(int index) {
+        left.add(index);
+    }
+
+    Set<Integer> left() {
+        return left;
     }
 
     /** Returns the view that dates the claims. Look guards up in this one, and in no other. */

@@ -1,5 +1,6 @@
 package granary.client.keys;
 
+import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
@@ -22,7 +23,13 @@ final class KeyCache implements AutoCloseable {
     /** It is shorter than any payment key. */
     private static final Bytes CURSOR = Bytes.wrap(new byte[] {'c'});
 
+    private static final Bytes REACH = Bytes.wrap(new byte[] {'r'});
+
+    /** The last use that may have been added. Pages are stored before the cursor moves, so it may lie beyond that. */
+    record Reach(long index, KeyUse use) {}
+
     private final CacheStore store;
+    private volatile Optional<Reach> reach;
     private volatile KeyCursor cursor;
     private volatile @Nullable RuntimeException failure;
 
@@ -33,6 +40,9 @@ final class KeyCache implements AutoCloseable {
             cursor = stored == null
                     ? KeyCursor.unproven(0)
                     : KeyCursor.unproven(LayoutReader.decode(stored, LayoutReader::i64));
+            reach = Optional.ofNullable(store.get(REACH.array()))
+                    .map(bytes -> LayoutReader.decode(bytes, in -> new Reach(in.i64(), KeyUse.read(in))))
+                    .filter(last -> last.index() >= cursor.size() - 1);
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -52,8 +62,9 @@ final class KeyCache implements AutoCloseable {
         }
     }
 
-    boolean has(KeyUse use) {
-        return find(use.keys().getFirst()).equals(Optional.of(use));
+    /** If this is empty, nothing ties what the store may hold to any ledger. */
+    Optional<Reach> reach() {
+        return reach;
     }
 
     /** Throws what a look-up has failed with, if any has. */
@@ -65,7 +76,11 @@ final class KeyCache implements AutoCloseable {
     }
 
     /** Pages may be added in any order and at once, since a use is true wherever the cursor stands. */
-    void add(List<KeyUse> uses) {
+    void add(KeyLogReading page) {
+        List<KeyUse> uses = page.uses();
+        if (!uses.isEmpty()) {
+            extendTo(new Reach(page.from() + uses.size() - 1, uses.getLast()));
+        }
         var rows = new ArrayList<Disk.Entry>(uses.size());
         for (KeyUse use : uses) {
             Bytes value = Bytes.wrap(use.encode());
@@ -88,5 +103,15 @@ final class KeyCache implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private synchronized void extendTo(Reach next) {
+        if (reach.filter(last -> last.index() >= next.index()).isEmpty()) {
+            store.put(List.of(new Disk.Entry(
+                    REACH,
+                    Bytes.wrap(
+                            new LayoutWriter().i64(next.index()).put(next.use()).toArray()))));
+            reach = Optional.of(next);
+        }
     }
 }

@@ -9,9 +9,4 @@ record KeyCursor(long size, long height, long timeMillis) {
     static KeyCursor unproven(long size) {
         return new KeyCursor(size, -1, 0);
     }
-
-    /** Where reading goes on. An unproven cache reads its last use again, which names its block and its place there. */
-    long next() {
-        return height < 0 ? Math.max(0, size - 1) : size;
-    }
 }

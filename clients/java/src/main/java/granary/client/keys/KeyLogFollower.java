@@ -13,6 +13,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,15 @@ final class KeyLogFollower implements AutoCloseable {
     private static final Duration STALE_AFTER = Duration.ofSeconds(10);
 
     private static final Duration LONG_POLL = Duration.ofSeconds(1);
+    private static final Duration PROMPT = Duration.ofSeconds(3);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration PAUSE_AFTER_NOTHING = Duration.ofMillis(25);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
     private static final int PAGES_AT_ONCE = 7;
+
+    /** These failures say nothing against the cache, and a new one would meet them too. */
+    private static final Pattern SHORTAGE =
+            Pattern.compile("No space left|quota exceeded|File too large|Too many open files|Read-only file system");
 
     private final KeyLedger ledger;
     private final Claimant claimant;
@@ -49,6 +55,7 @@ final class KeyLogFollower implements AutoCloseable {
     private volatile boolean wanted;
     private volatile boolean closed;
     private @Nullable CompletableFuture<KeyLogReading> longPoll;
+    private boolean hasFailedBefore;
 
     /** The latest view, if the cache has the whole log, and a future that completes when another takes its place. */
     private record Published(
@@ -130,16 +137,37 @@ final class KeyLogFollower implements AutoCloseable {
 
     private KeyCache openOrRebuild() {
         try {
-            return new KeyCache(folder.path());
+            KeyCache cache = new KeyCache(folder.path());
+            if (cache.reach().isPresent()) {
+                return cache;
+            }
+            cache.close();
         } catch (RuntimeException e) {
+            if (isShortage(e)) {
+                throw cannotKeep(e);
+            }
             LOG.warn("the cache of payment keys in {} does not open, and is read anew: {}", folder, e.getMessage());
         }
+        return rebuild();
+    }
+
+    private KeyCache rebuild() {
         try {
             folder.empty();
+            hasFailedBefore = false;
             return new KeyCache(folder.path());
         } catch (DiskFailedException | UncheckedIOException e) {
-            throw new SetupException("cannot keep the cache of payment keys in " + folder + ": " + e.getMessage(), e);
+            throw cannotKeep(e);
         }
+    }
+
+    private SetupException cannotKeep(RuntimeException cause) {
+        return new SetupException(
+                "cannot keep the cache of payment keys in " + folder + ": " + cause.getMessage(), cause);
+    }
+
+    private static boolean isShortage(RuntimeException failure) {
+        return SHORTAGE.matcher(String.valueOf(failure.getMessage())).find();
     }
 
     private void run(KeyCache first) {
@@ -148,8 +176,7 @@ final class KeyLogFollower implements AutoCloseable {
             try (KeyCache cache = next.get()) {
                 follow(cache);
             } catch (RuntimeException e) {
-                boolean damaged = !(e instanceof DiskFailedException || e instanceof SetupException);
-                next = () -> reopen(damaged);
+                next = isWorthReopening(e) ? this::openOrRebuild : this::rebuild;
                 if (!closed) {
                     LOG.warn("the cache of payment keys in {} has failed: {}", folder, e.getMessage());
                     pause(PAUSE_AFTER_FAILURE);
@@ -158,15 +185,19 @@ final class KeyLogFollower implements AutoCloseable {
         }
     }
 
-    private KeyCache reopen(boolean damaged) {
-        if (damaged) {
-            folder.empty();
+    /** A disk that fails a second time may have a sector that can never be read. */
+    private boolean isWorthReopening(RuntimeException failure) {
+        if (failure instanceof SetupException || isShortage(failure)) {
+            return true;
         }
-        return openOrRebuild();
+        boolean mayPass = failure instanceof DiskFailedException && !hasFailedBefore;
+        hasFailedBefore = true;
+        return mayPass;
     }
 
     private void follow(KeyCache cache) {
         read = cache.cursor().size();
+        size = 0;
         longPoll = null;
         try {
             while (!closed) {
@@ -186,14 +217,12 @@ final class KeyLogFollower implements AutoCloseable {
     }
 
     private void step(KeyCache cache) throws InterruptedException {
-        KeyLogReading first = nextPage(cache.cursor().next());
-        if (cache.cursor().next() < cache.cursor().size()
-                && first.uses().stream().limit(1).noneMatch(cache::has)) {
-            throw new IllegalStateException("it was read from another copy of this ledger");
-        }
+        KeyLogReading first = cache.cursor().height() < 0
+                ? firstPage(cache)
+                : nextPage(cache.cursor().size());
         long provenNanos = System.nanoTime();
         size = Math.max(size, first.size());
-        cache.add(first.uses());
+        cache.add(first);
         long next = first.from() + first.uses().size();
         // Each later page is under a seal at or above the first one's, so it is whole up to that one's size.
         LongStream.iterate(next, from -> from < first.size(), from -> from + KeyLogReading.PAGE)
@@ -209,13 +238,41 @@ final class KeyLogFollower implements AutoCloseable {
         publish(new KeyView(cache), provenNanos);
     }
 
+    /** A cache is of this ledger if the log has the last use that it may hold, which names its block and its place there. */
+    private KeyLogReading firstPage(KeyCache cache) throws InterruptedException {
+        if (cache.reach().isPresent()) {
+            KeyCache.Reach reach = cache.reach().get();
+            KeyLogReading page = pageWith(reach.index())
+                    .filter(found -> found.uses().indexOf(reach.use()) == 0)
+                    .orElseThrow(() -> new IllegalStateException("it was read from another copy of this ledger"));
+            if (page.from() <= cache.cursor().size()) {
+                return page;
+            }
+        }
+        return nextPage(cache.cursor().size());
+    }
+
+    /** An executor says nothing of an index beyond its log, but it may only lag. The log's size at the present tells. */
+    private Optional<KeyLogReading> pageWith(long index) throws InterruptedException {
+        CompletableFuture<KeyLogReading> asked = ask(index, Duration.ZERO);
+        Optional<KeyLogReading> prompt = interruptibly(asked.handle((page, _) -> Optional.ofNullable(page))
+                .completeOnTimeout(Optional.empty(), PROMPT.toMillis(), TimeUnit.MILLISECONDS));
+        if (prompt.filter(page -> !page.uses().isEmpty()).isPresent()) {
+            return prompt;
+        }
+        var _ = interruptibly(ledger.raiseFloorToPresent(READ_TIMEOUT));
+        boolean beyond =
+                prompt.isEmpty() && interruptibly(ask(0, Duration.ZERO)).size() <= index;
+        return beyond ? Optional.empty() : Optional.of(interruptibly(ask(index, Duration.ZERO)));
+    }
+
     private long load(KeyCache cache, long from, long until) {
         KeyLogReading page = ask(from, Duration.ZERO).join();
         long end = from + page.uses().size();
         if (end < Math.min(until, from + KeyLogReading.PAGE)) {
             throw new CompletionException("a page is older than the one before it", null);
         }
-        cache.add(page.uses());
+        cache.add(page);
         return end;
     }
 
@@ -243,7 +300,7 @@ final class KeyLogFollower implements AutoCloseable {
         }
     }
 
-    private KeyLogReading interruptibly(CompletableFuture<KeyLogReading> answer) throws InterruptedException {
+    private static <T> T interruptibly(CompletableFuture<T> answer) throws InterruptedException {
         var done = new Semaphore(0);
         var _ = answer.whenComplete((_, _) -> done.release());
         done.acquire();

@@ -17,13 +17,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ final class KeyedCall {
     private final List<KeyAnswer> answers;
     private final Map<Integer, Answer> previous = new HashMap<>();
     private final Map<PaymentKey, Integer> indexes = new HashMap<>();
+    private final Set<Integer> left = new HashSet<>();
     private boolean sentAny;
 
     /** The next attempt needs a view of this height, since it would otherwise only repeat the last. */
@@ -100,13 +102,23 @@ final class KeyedCall {
             signed = sign.apply(attempt);
         } catch (RuntimeException mistake) {
             // What makes the request a mistake now, such as a new key on its account, may have come after it had paid.
-            neededHeight = ledger.floor();
-            if (lookUp(viewAt(neededHeight))) {
+            if (wasAnyUsedMeanwhile()) {
                 return;
             }
             throw mistake;
         }
+        // A rejection may rest on a balance that already counts payments which the attempt's view has as open.
+        boolean rejects = signed.stream()
+                .flatMap(each -> Note.in(each.body()).stream())
+                .anyMatch(Note.Rejected.class::isInstance);
+        if ((rejects || !attempt.left().isEmpty()) && wasAnyUsedMeanwhile()) {
+            return;
+        }
+        left.addAll(attempt.left());
         List<Sent> sent = withClaimsSigned(attempt, signed);
+        if (!timeLeft.get().isPositive()) {
+            throw TimedSigning.late();
+        }
         sentAny = true;
         for (Sent one : sent) {
             answers.set(one.index(), new KeyAnswer.Unknown(Optional.of(one.transaction())));
@@ -118,15 +130,28 @@ final class KeyedCall {
                 .forEach(one -> learn(one, one.answer().join()));
     }
 
+    /** Looks the open keys up at a height that is no lower than that of anything which the client has read. */
+    private boolean wasAnyUsedMeanwhile() {
+        long floor = ledger.floor();
+        boolean used = lookUp(viewAt(floor));
+        if (used) {
+            neededHeight = floor;
+        }
+        return used;
+    }
+
     private List<Sent> withClaimsSigned(Attempt attempt, List<Transaction> signed) {
         List<Integer> claimed = signed.stream()
                 .map(transaction -> requireSound(transaction, attempt.view()))
                 .toList();
-        if (!claimed.stream().sorted().toList().equals(attempt.open())) {
+        if (!claimed.stream().sorted().toList().equals(open())) {
             throw new IllegalArgumentException("an attempt needs one transaction for each open key");
         }
-        List<Transaction> complete =
-                signed.size() == 1 ? List.of(signClaimWithOthers(signed.getFirst())) : signClaims(signed);
+        List<Transaction> complete = TimedSigning.await(
+                signed.size() == 1
+                        ? claims.sign(signed.getFirst()).thenApply(List::of)
+                        : TimedSigning.begin(() -> signClaims(signed)),
+                timeLeft);
         return IntStream.range(0, signed.size())
                 .mapToObj(place -> new Sent(
                         claimed.get(place),
@@ -134,14 +159,6 @@ final class KeyedCall {
                         Objects.requireNonNull(signed.get(place).body().claim()),
                         new CompletableFuture<>()))
                 .toList();
-    }
-
-    private Transaction signClaimWithOthers(Transaction transaction) {
-        try {
-            return claims.sign(transaction).join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof RuntimeException cause ? cause : e;
-        }
     }
 
     /** Several claims share a signature as they are, so they wait for no other call's. */
@@ -254,7 +271,7 @@ final class KeyedCall {
 
     private List<Integer> open() {
         return IntStream.range(0, keys.size())
-                .filter(index -> answers.get(index) instanceof KeyAnswer.Unknown)
+                .filter(index -> answers.get(index) instanceof KeyAnswer.Unknown && !left.contains(index))
                 .boxed()
                 .toList();
     }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Lets an application pay once for each key of its own, from any number of processes, with nothing stored but a cache.
@@ -79,7 +80,8 @@ public final class KeyedPayer implements AutoCloseable {
         Fingerprint request = secret.fingerprint(
                 KIND,
                 out -> out.i64(origin).u8(operations.size()).each(operations).text(reference));
-        KeyAnswer answer = keys.use(List.of(keyOf(key)), PaymentKeys.within(timeout), attempt -> {
+        Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
+        KeyAnswer answer = keys.use(List.of(keyOf(key)), timeLeft, attempt -> {
                     var body = new TransactionBody(
                             TransactionBody.networkTag(genesis),
                             attempt.newId(),
@@ -89,7 +91,9 @@ public final class KeyedPayer implements AutoCloseable {
                             reference,
                             Bytes.EMPTY,
                             attempt.claim(0, request));
-                    return Transaction.signTogether(genesis, List.of(body), signers);
+                    return TimedSigning.await(
+                            TimedSigning.begin(() -> Transaction.signTogether(genesis, List.of(body), signers)),
+                            timeLeft);
                 })
                 .getFirst();
         if (answer instanceof KeyAnswer.Used used

@@ -6,6 +6,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.state.Outcome;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import java.util.Optional;
 
@@ -36,6 +37,12 @@ public sealed interface Note extends Encodable {
     /** Returns the note that used a key, or nothing if a transaction with operations did. */
     static Optional<Note> in(KeyUse use) {
         return use.note() ? Optional.of(LayoutReader.decode(use.detail().array(), Note::read)) : Optional.empty();
+    }
+
+    static Optional<Note> in(TransactionBody body) {
+        return Optional.ofNullable(body.claim())
+                .filter(_ -> body.isNote())
+                .map(claim -> LayoutReader.decode(claim.detail().array(), Note::read));
     }
 
     private static Note read(LayoutReader in) {

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -40,7 +41,10 @@ final class FakeKeyLedger implements KeyLedger {
     private long timeMillis = 1_800_000_000_000L;
     private long floor;
     private final List<Long> askedFrom = new CopyOnWriteArrayList<>();
+    private final CountDownLatch failed = new CountDownLatch(1);
     private boolean holding;
+    private boolean lagging;
+    private int failingFrom = Integer.MAX_VALUE;
 
     @Override
     public CompletableFuture<KeyLogReading> keyLog(
@@ -70,7 +74,21 @@ final class FakeKeyLedger implements KeyLedger {
     @Override
     public synchronized CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
         floor = height;
+        lagging = false;
         return CompletableFuture.completedFuture(floor);
+    }
+
+    /** Serves the log without its last use, until a floor rules that out. */
+    synchronized void lagByOneUse() {
+        lagging = true;
+    }
+
+    synchronized void failFrom(int index) {
+        failingFrom = index;
+    }
+
+    void awaitFailure() throws InterruptedException {
+        failed.await();
     }
 
     synchronized void hold() {
@@ -126,9 +144,14 @@ final class FakeKeyLedger implements KeyLedger {
     }
 
     private synchronized KeyLogReading page(int from) {
-        int end = Math.min(log.size(), (from / KeyLogReading.PAGE + 1) * KeyLogReading.PAGE);
+        if (from >= failingFrom) {
+            failed.countDown();
+            throw new IllegalStateException("no executor answers");
+        }
+        int size = log.size() - (lagging ? 1 : 0);
+        int end = Math.min(size, (from / KeyLogReading.PAGE + 1) * KeyLogReading.PAGE);
         timeMillis++;
-        return new KeyLogReading(from, List.copyOf(log.subList(from, end)), log.size(), ++height, timeMillis);
+        return new KeyLogReading(from, List.copyOf(log.subList(from, end)), size, ++height, timeMillis);
     }
 
     private void run(Transaction transaction, CompletableFuture<Answer> answer) {

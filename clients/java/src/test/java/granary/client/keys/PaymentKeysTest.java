@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.SampleGenesis;
+import granary.client.answer.KeyLogReading;
 import granary.client.trade.TradeException;
 import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
@@ -113,6 +116,72 @@ class PaymentKeysTest {
 
             assertThat(keys(0, 10)).noneMatch(key -> view.find(key).isPresent());
             assertThat(keys(10, 30)).allMatch(key -> view.find(key).isPresent());
+        }
+    }
+
+    /** B2031. */
+    @Test
+    void aCacheThatHadReadOnlyPartOfAnotherCopyInventsNoKey() throws InterruptedException {
+        var rehearsal = new FakeKeyLedger();
+        rehearsal.fill(keys(0, KeyLogReading.PAGE + 1));
+        rehearsal.failFrom(KeyLogReading.PAGE);
+        try (var _ = PaymentKeys.open(folder.resolve("cache"), rehearsal, CLAIMANT)) {
+            rehearsal.awaitFailure();
+        }
+
+        try (var payer = open("cache")) {
+            assertThat(payer.view(patience()).find(keys(0, 1).getFirst())).isEmpty();
+        }
+    }
+
+    /** B2031. */
+    @Test
+    void aCacheThatIsLongerThanTheLogIsReadAnew() {
+        var rehearsal = new FakeKeyLedger();
+        rehearsal.fill(keys(0, 10));
+        try (var payer = PaymentKeys.open(folder.resolve("cache"), rehearsal, CLAIMANT)) {
+            payer.view(patience());
+        }
+
+        try (var payer = open("cache")) {
+            assertThat(payer.view(patience()).find(keys(0, 1).getFirst())).isEmpty();
+        }
+    }
+
+    /** B2067. */
+    @Test
+    void anExecutorThatLacksTheLastUseCostsNoCache() {
+        ledger.fill(keys(0, 10));
+        try (var payer = open("cache")) {
+            payer.view(patience());
+        }
+        ledger.askedFrom().clear();
+        ledger.lagByOneUse();
+
+        try (var payer = open("cache")) {
+            assertThat(payer.view(patience()).find(keys(9, 10).getFirst())).isPresent();
+        }
+        assertThat(ledger.askedFrom()).doesNotContain(0L);
+    }
+
+    /** B2047. */
+    @Test
+    void aCallEndsByItsDeadlineThoughASignerStalls() {
+        var released = new CompletableFuture<Boolean>();
+        var transfer = new Operation.Transfer(0, 1, 500);
+        var claimant = new Claimant(GENESIS, 0, stalling(MEMBER, released), SECRET, KeyLog.REQUESTS);
+        try (var payer = new KeyedPayer(folder, ledger, claimant)) {
+            assertThat(payer.find("a", Duration.ofMinutes(2))).isEmpty();
+            for (Signer farmer : List.of(FARMER, stalling(FARMER, released))) {
+                assertThat(later(() -> payer.transfer("a", transfer, "", farmer, Duration.ofMillis(200))))
+                        .failsWithin(Duration.ofSeconds(30))
+                        .withThrowableThat()
+                        .withCauseInstanceOf(TradeException.class);
+            }
+            released.complete(true);
+
+            assertThat(((KeyAnswer.Used) payer.cancel("a", Duration.ofMinutes(2))).paid())
+                    .isFalse();
         }
     }
 
@@ -259,6 +328,21 @@ class PaymentKeysTest {
             assertThat(((KeyAnswer.Used) one.transfer("b", transfer, "wheat", FARMER, timeout)).paid())
                     .isFalse();
         }
+    }
+
+    private static Signer stalling(Signer signer, CompletableFuture<Boolean> released) {
+        return new Signer() {
+            @Override
+            public PublicKey publicKey() {
+                return signer.publicKey();
+            }
+
+            @Override
+            public Signature sign(byte[] message) {
+                released.join();
+                return signer.sign(message);
+            }
+        };
     }
 
     private PaymentKeys open(String cache) {
