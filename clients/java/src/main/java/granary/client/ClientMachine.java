@@ -99,6 +99,8 @@ public final class ClientMachine implements Machine {
     private OutcomeResolver<PendingTransaction> resolver;
     private LapsedTransactions lapsed;
     private OutcomeResolver<LapsedTransactions.Lapsed> lapsedResolver;
+    private LapsedTransactions lapsedClaims;
+    private OutcomeResolver<LapsedTransactions.Lapsed> lapsedClaimsResolver;
     private EarlyTransactions earlyTransactions;
     private TransactionWatcher transactionWatcher;
     private OutcomeResolver<TransactionWatcher.Watched> watcherResolver;
@@ -156,7 +158,12 @@ public final class ClientMachine implements Machine {
         var window = new SendWindow(epoch, member, host.clock());
         lapsed = new LapsedTransactions(watching, epoch.timing(), new ExecutorSelector(epoch, member, peerHealth));
         lapsedResolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, lapsed);
-        outbox = new TransactionOutbox(epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher, lapsed);
+        lapsedClaims =
+                new LapsedTransactions(watching, epoch.timing(), new ExecutorSelector(epoch, member, peerHealth));
+        lapsedClaimsResolver =
+                new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, lapsedClaims);
+        outbox = new TransactionOutbox(
+                epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher, lapsed, lapsedClaims);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
         earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing());
         transactionWatcher = new TransactionWatcher(
@@ -198,7 +205,12 @@ public final class ClientMachine implements Machine {
         }
         calls.outcome(transaction.key(), timeoutMillis, answer, (millis, done) -> {
             var caller = new PendingTransaction.Caller(transaction, deadlineAfter(millis), done);
-            whenDue(transaction.key(), caller.deadlineMillis(), () -> outbox.submit(caller), done);
+            whenDue(
+                    transaction.key(),
+                    earlyTransactions.dueMillis(transaction),
+                    caller.deadlineMillis(),
+                    () -> outbox.submit(caller),
+                    done);
         });
     }
 
@@ -206,7 +218,12 @@ public final class ClientMachine implements Machine {
     public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> answer) {
         calls.outcome(key, timeoutMillis, answer, (millis, done) -> {
             long deadlineMillis = deadlineAfter(millis);
-            whenDue(key, deadlineMillis, () -> transactionWatcher.watch(key, deadlineMillis, done), done);
+            whenDue(
+                    key,
+                    earlyTransactions.dueMillis(key.id()),
+                    deadlineMillis,
+                    () -> transactionWatcher.watch(key, deadlineMillis, done),
+                    done);
         });
     }
 
@@ -328,6 +345,7 @@ public final class ClientMachine implements Machine {
             receiptWatcher.connected(node, outbox.launched());
             transactionWatcher.connected(node);
             lapsed.connected(node);
+            lapsedClaims.connected(node);
             reads.connected(node);
             indexers.connected(node);
             keyLogServers.connected(node);
@@ -412,14 +430,16 @@ public final class ClientMachine implements Machine {
         boolean forSubmitted = offer.test(resolver);
         boolean forWatched = !transactionWatcher.isIdle() && offer.test(watcherResolver);
         boolean forLapsed = !lapsed.isIdle() && offer.test(lapsedResolver);
+        forLapsed |= !lapsedClaims.isIdle() && offer.test(lapsedClaimsResolver);
         boolean askedFor = watches.takeAnswers(executor, answers);
         if (!askedFor && !forSubmitted && !forWatched && !forLapsed) {
             host.network().unwanted(executor);
         }
     }
 
-    private void whenDue(TransactionKey key, long deadlineMillis, Runnable go, Consumer<Answer> answer) {
-        if (!earlyTransactions.isEarly(key.id())) {
+    private void whenDue(
+            TransactionKey key, long dueMillis, long deadlineMillis, Runnable go, Consumer<Answer> answer) {
+        if (!earlyTransactions.isEarly(dueMillis)) {
             go.run();
             return;
         }
@@ -427,7 +447,7 @@ public final class ClientMachine implements Machine {
             // The local clock may be behind, so any read is made: its seal tells the ledger's time.
             read(LeafRange.of(0), deadlineMillis - host.clock().steadyMillis(), _ -> {});
         }
-        earlyTransactions.keep(key.id(), deadlineMillis, go, () -> answer.accept(new Answer.Unknown(key)));
+        earlyTransactions.keep(dueMillis, deadlineMillis, go, () -> answer.accept(new Answer.Unknown(key)));
     }
 
     private long deadlineAfter(long timeoutMillis) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * Shares the client's watches at the executors among callers. A look-up that ends without an outcome keeps its watch
@@ -48,7 +49,13 @@ public final class OutcomeLookups {
 
     /** Ends the request if its caller has its share. */
     public CompletableFuture<Answer> ask(ApiCall call, TransactionKey key, Duration timeout) {
-        return tryAsk(call.callerName(), key, timeout)
+        return charge(call, key, timeout, () -> client.apply(key, timeout));
+    }
+
+    /** Does the same for any question that leaves a watch, as a submission does. */
+    CompletableFuture<Answer> charge(
+            ApiCall call, TransactionKey key, Duration timeout, Supplier<CompletableFuture<Answer>> question) {
+        return tryAsk(call.callerName(), key, timeout, question)
                 .orElseThrow(() -> Problem.OVER_QUOTA.because(
                         "this caller has asked for too many transactions that have not run. Each counts until it runs,"
                                 + " or its window closes"));
@@ -56,11 +63,16 @@ public final class OutcomeLookups {
 
     /** Returns empty, and asks nothing, if the caller has its share. */
     Optional<CompletableFuture<Answer>> tryAsk(String caller, TransactionKey key, Duration timeout) {
+        return tryAsk(caller, key, timeout, () -> client.apply(key, timeout));
+    }
+
+    private Optional<CompletableFuture<Answer>> tryAsk(
+            String caller, TransactionKey key, Duration timeout, Supplier<CompletableFuture<Answer>> question) {
         var lookup = new Lookup(caller, key);
         if (!tryTake(lookup, timeout)) {
             return Optional.empty();
         }
-        return Optional.of(client.apply(key, timeout).thenApply(answer -> {
+        return Optional.of(question.get().thenApply(answer -> {
             if (!(answer instanceof Answer.Unknown)) {
                 release(lookup);
             }

@@ -34,8 +34,12 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
 
     private void submit(ApiCall call) {
         Transaction transaction = verified(call.body(List.of("transaction")).text("transaction"));
-        call.beginSending();
-        Answer answer = shown(services.client().submit(transaction, call.timeLeft()));
+        Answer answer = shown(services.outcomes()
+                .charge(
+                        call,
+                        transaction.key(),
+                        call.timeLeft(),
+                        () -> services.client().submit(transaction, call.timeLeft())));
         call.count(answer);
         OutcomeJson.report(call, answer, Optional.of(transaction), services.epoch());
     }

@@ -2,11 +2,13 @@ package granary.client.submit;
 
 import granary.client.peer.LedgerClock;
 import granary.protocol.genesis.Timing;
+import granary.protocol.keys.Claim;
 import granary.protocol.port.Clock;
+import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 
 /**
- * Holds back submissions and outcome queries for a transaction whose id's window has not opened. Sent early, the
+ * Holds back submissions and outcome queries for a transaction whose id or claim lies ahead. Sent early, the
  * transaction would be dropped, and its late receipt would take the client off the shortcut.
  *
  * <p>Time is the local clock's or the ledger's, whichever is later. A Byzantine executor can show old seals, and must
@@ -19,7 +21,7 @@ public final class EarlyTransactions {
      */
     private static final long LOOK_AGAIN_MILLIS = 1000;
 
-    private record Kept(TransactionId id, long deadlineMillis, Runnable go, Runnable giveUp) {}
+    private record Kept(long fromMillis, long deadlineMillis, Runnable go, Runnable giveUp) {}
 
     private final Clock clock;
     private final LedgerClock ledger;
@@ -31,13 +33,23 @@ public final class EarlyTransactions {
         this.timing = timing;
     }
 
-    public boolean isEarly(TransactionId id) {
-        return millisUntilDue(id) > 0;
+    /** Half of the skew is left for dispersers and leaders whose clocks are behind this client's. */
+    public long dueMillis(TransactionId id) {
+        return id.opensMillis(timing) + timing.idSkewMillis() / 2;
     }
 
-    /** Runs {@code go} when the id's window opens, or else {@code giveUp} if the deadline comes first. */
-    public void keep(TransactionId id, long deadlineMillis, Runnable go, Runnable giveUp) {
-        look(new Kept(id, deadlineMillis, go, giveUp));
+    public long dueMillis(Transaction transaction) {
+        Claim claim = transaction.body().claim();
+        return Math.max(dueMillis(transaction.key().id()), claim == null ? 0 : claim.sinceMillis());
+    }
+
+    public boolean isEarly(long fromMillis) {
+        return fromMillis > nowMillis();
+    }
+
+    /** Runs {@code go} at that ledger time, or else {@code giveUp} if the deadline comes first. */
+    public void keep(long fromMillis, long deadlineMillis, Runnable go, Runnable giveUp) {
+        look(new Kept(fromMillis, deadlineMillis, go, giveUp));
     }
 
     /** Returns the later of the wall clock and the estimated ledger time. */
@@ -46,7 +58,7 @@ public final class EarlyTransactions {
     }
 
     private void look(Kept kept) {
-        long dueInMillis = millisUntilDue(kept.id);
+        long dueInMillis = kept.fromMillis - nowMillis();
         long leftMillis = kept.deadlineMillis - clock.steadyMillis();
         if (dueInMillis <= 0) {
             kept.go.run();
@@ -55,10 +67,5 @@ public final class EarlyTransactions {
         } else {
             clock.after(Math.min(LOOK_AGAIN_MILLIS, Math.min(dueInMillis, leftMillis)), () -> look(kept));
         }
-    }
-
-    /** Half of the skew is left for dispersers and leaders whose clocks are behind this client's. */
-    private long millisUntilDue(TransactionId id) {
-        return id.opensMillis(timing) + timing.idSkewMillis() / 2 - nowMillis();
     }
 }

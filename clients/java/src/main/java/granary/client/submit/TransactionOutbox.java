@@ -8,6 +8,7 @@ import granary.client.submit.PendingTransaction.Caller;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
+import granary.protocol.keys.Claim;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Clock;
 import granary.protocol.transaction.Transaction;
@@ -62,6 +63,10 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     private final RetryingSender sender;
     private final ReceiptWatcher receiptWatcher;
     private final LapsedTransactions lapsed;
+
+    /** One whose claim is too old has no answer until its id lapses too, and must not keep those waiting that have one. */
+    private final LapsedTransactions lapsedClaims;
+
     private final SendWindow window;
     private final ShortcutChoice shortcut;
     private final LedgerClock ledger;
@@ -85,9 +90,11 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
             SendWindow window,
             RetryingSender sender,
             ReceiptWatcher receiptWatcher,
-            LapsedTransactions lapsed) {
+            LapsedTransactions lapsed,
+            LapsedTransactions lapsedClaims) {
         this.timing = timing;
         this.lapsed = lapsed;
+        this.lapsedClaims = lapsedClaims;
         this.clock = clock;
         this.ledger = ledger;
         shortcut = new ShortcutChoice(timing, ledger);
@@ -98,8 +105,9 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     public void submit(Caller caller) {
-        if (hasLapsed(caller.transaction().key())) {
-            lapsed.add(caller.transaction().key(), caller.deadlineMillis(), caller.answer());
+        if (hasLapsed(caller.transaction())) {
+            lapsedFor(caller.transaction().key())
+                    .add(caller.transaction().key(), caller.deadlineMillis(), caller.answer());
             return;
         }
         PendingTransaction pending = find(caller.transaction().key());
@@ -363,19 +371,31 @@ public final class TransactionOutbox implements OpenOutcomeQueries<PendingTransa
     }
 
     private void handOverIfLapsed(PendingTransaction pending) {
-        if (hasLapsed(pending.key())) {
-            releaseAll(pending, false).forEach(caller -> lapsed.add(pending, caller.deadlineMillis(), caller.answer()));
+        if (hasLapsed(pending.transaction)) {
+            releaseAll(pending, false)
+                    .forEach(caller -> lapsedFor(pending.key()).add(pending, caller.deadlineMillis(), caller.answer()));
         } else {
             noteClosing(pending);
         }
     }
 
-    private boolean hasLapsed(TransactionKey key) {
-        return ledger.reachedMillis() > key.id().closesMillis(timing);
+    private boolean hasLapsed(Transaction transaction) {
+        return ledger.reachedMillis() > closesMillis(transaction);
+    }
+
+    private LapsedTransactions lapsedFor(TransactionKey key) {
+        return ledger.reachedMillis() > key.id().closesMillis(timing) ? lapsed : lapsedClaims;
+    }
+
+    /** After this ledger time the transaction is dropped with no result, so it must take no room in the window. */
+    private long closesMillis(Transaction transaction) {
+        long idMillis = transaction.key().id().timeMillis();
+        Claim claim = transaction.body().claim();
+        return Math.min(idMillis, claim == null ? idMillis : claim.sinceMillis()) + timing.idWindowMillis();
     }
 
     private void noteClosing(PendingTransaction pending) {
-        long closesMillis = pending.key().id().closesMillis(timing);
+        long closesMillis = closesMillis(pending.transaction);
         pending.parcel.firstClosesMillis = Math.min(pending.parcel.firstClosesMillis, closesMillis);
         firstClosesMillis = Math.min(firstClosesMillis, closesMillis);
     }
