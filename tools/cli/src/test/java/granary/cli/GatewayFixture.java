@@ -9,6 +9,7 @@ import granary.localnet.LocalNetwork;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.disk.Folders;
@@ -18,9 +19,11 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,5 +164,34 @@ abstract class GatewayFixture {
         assertThat(Granary.commandLine().setOut(new PrintWriter(out)).execute(all))
                 .isZero();
         return JsonMapper.shared().readTree(out.toString());
+    }
+
+    /** The caller gives up while the ledger is halted, and the bulk's opening is saved afterwards. */
+    void openWithoutPaying(String key, String orders) {
+        assertThat(whileHalted(() ->
+                        gateway.signed(BULK + "?wait=2", key, orders).join().status()))
+                .isEqualTo(202);
+        while (gateway.get("/v1/keys/" + key).status() == 404) {
+            Thread.onSpinWait();
+        }
+        assertThat(gateway.get("/v1/keys/" + key).ok().get("outcome").asString())
+                .isEqualTo("unknown");
+    }
+
+    /** Any orderer that ran on could lead, and its block could be finalized later with the time at which it was proposed. */
+    <T> T whileHalted(Supplier<T> step) {
+        List<NodeId> orderers = network.genesis().ordering().nodes();
+        network.pause(orderers);
+        try {
+            return step.get();
+        } finally {
+            network.resume(orderers);
+        }
+    }
+
+    GatewayCaller callerWith(String options) {
+        JsonNode made = granary(network.dir(), ("gateway token create " + options).split(" "));
+        return new GatewayCaller(
+                process.url().orElseThrow().toString(), made.get("token").stringValue());
     }
 }

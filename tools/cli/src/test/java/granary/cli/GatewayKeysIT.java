@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.GatewayCaller.Reply;
 import granary.cli.terminal.ExitCode;
+import granary.client.answer.Answer;
 import granary.client.file.FileVerdict;
 import granary.client.file.ReceiptFile;
+import granary.client.keys.KeyedNote;
 import granary.protocol.codec.Bytes;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.crypto.Signer;
+import granary.protocol.keys.Claim;
+import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -16,11 +22,11 @@ import granary.testkit.Slow;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -176,17 +182,28 @@ class GatewayKeysIT extends GatewayFixture {
         assertThat(gateway.balance(41)).isEqualTo("1000000");
     }
 
+    /** B2043. */
     @Test
-    void aTransferOfABulkThatCanNoLongerBeSignedIsRefusedForGoodAndTheOthersPay() {
+    void aTransferOfABulkThatThisGatewayCannotSignStaysOpenAndTheOthersPay() {
         String orders = bulk(2, place -> transfer(50 + place, 52, "5"));
         openWithoutPaying("rekeyed", orders);
         gateway.operate("{'type': 'rekey', 'account': 50, 'keys': ['%s']}".formatted(keyOf(5000)))
                 .ok();
 
+        assertThat(gateway.signed(BULK, "rekeyed", orders)
+                        .join()
+                        .problem("signer-unavailable")
+                        .get("detail")
+                        .asString())
+                .contains("transfers[0]");
+        assertThat(gateway.get(KEYS + "rekeyed").ok().get("results").findValuesAsString("outcome"))
+                .containsExactly("unknown", "settled");
+
+        gateway.delete(KEYS + "rekeyed").problem("key-used");
         JsonNode answer =
                 gateway.signed(BULK + "?proofs=true", "rekeyed", orders).join().ok();
 
-        assertThat(answer.findValuesAsString("outcome")).containsExactly("refused:missing-signer", "settled");
+        assertThat(answer.findValuesAsString("outcome")).containsExactly("cancelled", "settled");
         assertThat(gateway.balance(52)).isEqualTo("1000005");
     }
 
@@ -219,32 +236,67 @@ class GatewayKeysIT extends GatewayFixture {
         assertThat(gateway.balance(61)).isEqualTo("1000005");
     }
 
-    /** The caller gives up while the ledger is halted, and the bulk's opening is saved afterwards. */
-    private void openWithoutPaying(String key, String orders) {
-        assertThat(whileHalted(() ->
-                        gateway.signed(BULK + "?wait=2", key, orders).join().status()))
-                .isEqualTo(202);
-        while (gateway.get(KEYS + key).status() == 404) {
-            Thread.onSpinWait();
+    /** B2005 and B2006. The ledger gives such a transaction no result, so nothing would free its room. */
+    @Test
+    void claimsThatCannotRunNowKeepNoOtherPaymentWaiting() {
+        Signer payer = network.keys().account(70);
+        Signer member = network.keys().memberClient(0);
+        var random = new SplittableRandom(5);
+        var small = new Operation.Transfer(70, 71, 1);
+        for (long offsetMillis : List.of(-600_000L, 600_000L)) {
+            long nowMillis = System.currentTimeMillis();
+            var claim = new Claim(
+                    0,
+                    KeyLog.REQUESTS,
+                    member.publicKey(),
+                    nowMillis + offsetMillis,
+                    List.of(new PaymentKey(1, 1)),
+                    KeyedNote.NO_CONTENT,
+                    Bytes.EMPTY);
+            for (int count = 0; count < 400; count++) {
+                var body = new TransactionBody(
+                        TransactionBody.networkTag(network.genesis()),
+                        TransactionId.at(nowMillis, random),
+                        70,
+                        List.of(payer.publicKey()),
+                        Collections.nCopies(31, small),
+                        "",
+                        Bytes.EMPTY,
+                        claim);
+                Authorisation claimed = Authorisation.signClaims(network.genesis(), member, List.of(body.hash()))
+                        .getFirst();
+                var _ = client.submit(
+                        Transaction.signAlone(network.genesis(), body, payer).withClaimAuthorisation(claimed), TIMEOUT);
+            }
+            var plain = TransactionBody.transfer(
+                    network.genesis(), TransactionId.at(nowMillis, random), payer.publicKey(), small, Bytes.EMPTY);
+
+            assertThat(client.submit(Transaction.signAlone(network.genesis(), plain, payer), TIMEOUT.dividedBy(2))
+                            .join())
+                    .isInstanceOf(Answer.Settled.class);
         }
-        assertThat(gateway.get(KEYS + key).ok().get("outcome").asString()).isEqualTo("unknown");
     }
 
-    /** Any orderer that ran on could lead, and its block could be finalized later with the time at which it was proposed. */
-    private <T> T whileHalted(Supplier<T> step) {
-        List<NodeId> orderers = network.genesis().ordering().nodes();
-        network.pause(orderers);
-        try {
-            return step.get();
-        } finally {
-            network.resume(orderers);
-        }
-    }
+    /** B2009. */
+    @Test
+    void aProofOfAbsenceShowsALimitedTokenNoRecordOfOthers() {
+        gateway.operate(
+                        "{'type': 'place-hold', 'from': 80, 'to': 81, 'amount': '5', 'asset': 'UNIT@0', 'poster': 81, 'releaser': 81}")
+                .ok();
+        String afterTheHold = "/v1/holds/80.ffffffff-ffff-7fff-bfff-ffffffffffff.0";
 
-    private GatewayCaller callerWith(String options) {
-        JsonNode made = granary(network.dir(), ("gateway token create " + options).split(" "));
-        return new GatewayCaller(
-                process.url().orElseThrow().toString(), made.get("token").stringValue());
+        try (GatewayCaller farmer = callerWith("farmer --accounts 82,900000");
+                GatewayCaller payee = callerWith("payee --accounts 81")) {
+            for (String path : List.of(afterTheHold, "/v1/accounts/900000", "/v1/assets/A@0")) {
+                assertThat(farmer.getWithToken(path).problem("not-found").has("proof"))
+                        .as(path)
+                        .isFalse();
+                assertThat(gateway.getWithToken(path).problem("not-found").has("proof"))
+                        .isTrue();
+            }
+            assertThat(payee.getWithToken(afterTheHold).problem("not-found").has("proof"))
+                    .isTrue();
+        }
     }
 
     private static String until(Instant deadline, String body) {

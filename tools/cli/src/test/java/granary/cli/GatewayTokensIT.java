@@ -220,7 +220,8 @@ class GatewayTokensIT extends GatewayFixture {
         }
     }
 
-    private GatewayCaller callerWith(String options) {
+    @Override
+    GatewayCaller callerWith(String options) {
         JsonNode made = granary(network.dir(), ("gateway token create " + options).split(" "));
         callers.add(new GatewayCaller(
                 process.url().orElseThrow().toString(), made.get("token").stringValue()));

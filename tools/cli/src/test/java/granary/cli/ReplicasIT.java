@@ -183,6 +183,7 @@ class ReplicasIT extends ReplicasFixture {
             assertThat(answer.readLine()).contains(" 503 ");
         }
         assertThat(gain(24)).isZero();
+        gateway.signed(TRANSFERS, "slow", order).join().problem("unanswered");
         gateway.signed(TRANSFERS, "slow", order).join().ok();
     }
 

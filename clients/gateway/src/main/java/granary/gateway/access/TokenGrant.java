@@ -1,9 +1,17 @@
 package granary.gateway.access;
 
+import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
+import granary.protocol.register.Catalogue;
+import granary.protocol.register.Hold;
+import granary.protocol.register.KeyLogHead;
+import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The permission that an API token grants, and its limits on accounts and amounts.
@@ -27,6 +35,22 @@ public record TokenGrant(Permission right, Set<Long> accounts, Map<AssetId, BigD
 
     public boolean covers(long account) {
         return accounts.isEmpty() || accounts.contains(account);
+    }
+
+    /** A proof shows a whole record. If it is a proof of absence, that is the record before the missing one. */
+    public boolean mayRead(RecordProof proof) {
+        return proof.proven().records().stream().allMatch(record -> switch (record) {
+            case Account account -> covers(account.number());
+            case Hold hold ->
+                LongStream.of(
+                                hold.terms().from(),
+                                hold.terms().to(),
+                                hold.terms().poster(),
+                                hold.terms().releaser())
+                        .anyMatch(this::covers);
+            case KeyLogHead _ -> accounts.isEmpty();
+            case Asset _, MemberBook _, Catalogue _ -> true;
+        });
     }
 
     public void requireAccount(long account) {

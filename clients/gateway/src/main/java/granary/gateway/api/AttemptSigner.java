@@ -4,12 +4,17 @@ import granary.client.answer.Answer;
 import granary.client.keys.Attempt;
 import granary.client.keys.Note;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.Problem;
+import granary.gateway.keys.BulkRoutes;
 import granary.gateway.keys.KeyOutcome;
+import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,13 +27,21 @@ import java.util.function.BiConsumer;
 
 /** Signs what one request sends in each attempt: for each unused key its transaction, or the note that it has none. */
 final class AttemptSigner {
+    private final Timing timing;
     private final ApiCall call;
     private final PaymentRequest request;
     private final Fingerprint fingerprint;
     private final Optional<Long> notAfterMillis;
     private final Map<Integer, Transaction> lastSigned = new HashMap<>();
+    private final SortedMap<Integer, String> lacks = new TreeMap<>();
 
-    AttemptSigner(ApiCall call, PaymentRequest request, Fingerprint fingerprint, Optional<Long> notAfterMillis) {
+    AttemptSigner(
+            Timing timing,
+            ApiCall call,
+            PaymentRequest request,
+            Fingerprint fingerprint,
+            Optional<Long> notAfterMillis) {
+        this.timing = timing;
         this.call = call;
         this.request = request;
         this.fingerprint = fingerprint;
@@ -41,12 +54,17 @@ final class AttemptSigner {
 
     /** Signs for a request with one transaction, and throws its mistake. */
     List<Transaction> single(Attempt attempt, PaymentKey key) {
-        return sign(attempt, List.of(key), false);
+        return sign(attempt, List.of(key), Optional.empty());
     }
 
-    /** Signs for what is left of a bulk that has begun. A transfer that can no longer be signed is withheld for good. */
-    List<Transaction> rest(Attempt attempt, List<PaymentKey> items) {
-        return sign(attempt, items, true);
+    /** Signs for what is left of a bulk that has begun. */
+    List<Transaction> rest(Attempt attempt, List<PaymentKey> items, BulkRoutes routes) {
+        return sign(attempt, items, Optional.of(routes));
+    }
+
+    /** Says, for each place that {@link #rest} has left unsigned, what this gateway lacks. */
+    SortedMap<Integer, String> lacks() {
+        return lacks;
     }
 
     /**
@@ -56,23 +74,22 @@ final class AttemptSigner {
     List<Transaction> whole(Attempt opening, List<PaymentKey> items) {
         var stamps = new TreeMap<Integer, PaymentRequest.Stamp>();
         items.forEach(item -> stamps.put(stamps.size(), stamp(opening, item)));
-        SortedMap<Integer, Transaction> signed = request.sign(stamps, Optional.empty());
-        lastSigned.putAll(signed);
-        return List.copyOf(signed.values());
+        return payments(opening, stamps, Optional.empty());
     }
 
-    List<Transaction> note(Attempt attempt, Note note) {
-        return attempt.signNotes(List.of(attempt.note(0, fingerprint, List.of(), note)));
+    List<Transaction> note(Attempt attempt, List<PaymentKey> guards, Note note) {
+        return attempt.signNotes(List.of(attempt.note(0, fingerprint, guards, note)));
     }
 
     /** Must be called before these leave the gateway. */
     List<Transaction> logged(List<Transaction> signed) {
-        call.logSignatures(signed.stream().map(Transaction::key).toList());
-        call.beginSending();
+        if (!signed.isEmpty()) {
+            call.logSignatures(signed.stream().map(Transaction::key).toList());
+        }
         return signed;
     }
 
-    private List<Transaction> sign(Attempt attempt, List<PaymentKey> keys, boolean mayWithhold) {
+    private List<Transaction> sign(Attempt attempt, List<PaymentKey> keys, Optional<BulkRoutes> routes) {
         var notes = new ArrayList<TransactionBody>();
         BiConsumer<Integer, Note> noting =
                 (place, note) -> notes.add(attempt.note(place, fingerprint, List.of(), note));
@@ -86,20 +103,57 @@ final class AttemptSigner {
         }
         var signed = new ArrayList<Transaction>();
         if (!stamps.isEmpty()) {
-            BiConsumer<Integer, KeyOutcome.Reason> withhold = (place, reason) -> noting.accept(place, reason.note());
-            SortedMap<Integer, Transaction> payments =
-                    request.sign(stamps, Optional.of(withhold).filter(_ -> mayWithhold));
-            lastSigned.putAll(payments);
-            signed.addAll(payments.values());
+            signed.addAll(payments(attempt, stamps, routes.map(taken -> begun(attempt, taken, noting))));
         }
         signed.addAll(attempt.signNotes(notes));
         return signed;
     }
 
+    private List<Transaction> payments(
+            Attempt attempt, SortedMap<Integer, PaymentRequest.Stamp> stamps, Optional<PaymentRequest.Begun> begun) {
+        // The gateway's clock may be slow, and the view is old after a halt.
+        long nowMillis = Math.max(attempt.view().timeMillis(), System.currentTimeMillis());
+        for (int place : stamps.keySet()) {
+            Optional<TransactionId> early = request.chosenId(place).filter(id -> id.opensMillis(timing) > nowMillis);
+            if (begun.isEmpty() && early.isPresent()) {
+                throw Problem.BAD_REQUEST.because("the time of the id " + early.get()
+                        + " lies ahead; use a draft for a transaction that must wait");
+            }
+        }
+        SortedMap<Integer, Transaction> signed = request.sign(stamps, begun);
+        lastSigned.putAll(signed);
+        return List.copyOf(signed.values());
+    }
+
+    private PaymentRequest.Begun begun(Attempt attempt, BulkRoutes routes, BiConsumer<Integer, Note> noting) {
+        return new PaymentRequest.Begun() {
+            @Override
+            public boolean tookRoutes() {
+                return routes.tookAny(attempt.view());
+            }
+
+            @Override
+            public boolean tookRoute(AssetId from, AssetId to) {
+                return routes.mayHaveTaken(attempt.view(), from, to);
+            }
+
+            @Override
+            public void refuse(int place) {
+                noting.accept(place, KeyOutcome.Reason.NO_ROUTE.note());
+            }
+
+            @Override
+            public void leave(int place, String lack) {
+                attempt.leave(place);
+                lacks.put(place, lack);
+            }
+        };
+    }
+
     /** A request with an id of its own cannot be signed under another, so the end of that id is the request's. */
     private Optional<Note> endOfChosenId(Attempt attempt, int place) {
         Transaction last = lastSigned.get(place);
-        if (last == null || !request.hasChosenId(place)) {
+        if (last == null || request.chosenId(place).isEmpty()) {
             return Optional.empty();
         }
         return attempt.previous(place)

@@ -4,8 +4,10 @@ import granary.client.answer.Answer;
 import granary.client.interbank.Route;
 import granary.client.interbank.RouteFile;
 import granary.client.interbank.RouteSigner;
+import granary.client.interbank.RouteTable;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
+import granary.client.trade.TradeException;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
@@ -18,6 +20,7 @@ import granary.gateway.http.RouteGroup;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
@@ -50,8 +53,8 @@ public record CorrespondentRoutes(
                 .map(CorrespondentRoutes::body)
                 .toList();
         ProofBundle proofBundle = services.proofBundle(call);
-        var signer = new RouteSigner(
-                routeFile.read(), proofBundle, wallet, PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
+        var signer =
+                new RouteSigner(routes(), proofBundle, wallet, PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
         var spending = new SpendingTotal(call.grant());
         for (TransactionBody body : bodies) {
             Route route = signer.routeOf(body);
@@ -74,6 +77,15 @@ public record CorrespondentRoutes(
         });
         call.answer(Json.object()
                 .put("signature", HexFormat.of().formatHex(signer.sign().encode())));
+    }
+
+    /** The payer takes a refusal for the owner's decision, which a damaged file is not. */
+    private RouteTable routes() {
+        try {
+            return routeFile.read();
+        } catch (TradeException damaged) {
+            throw new SignerUnavailableException(String.valueOf(damaged.getMessage()));
+        }
     }
 
     /** A transaction that had run before it was shown here does not count. */

@@ -17,10 +17,12 @@ import granary.gateway.http.RouteGroup;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.RecordKey;
+import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -50,7 +52,8 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }
         services.reads().awaitOwnFloor(call::timeLeft);
-        ProofBundle proofBundle = visibleTo(call.grant(), services.proofBundle(call));
+        var proofs = new ArrayList<RecordProof>();
+        ProofBundle proofBundle = visibleTo(call.grant(), services.proofBundle(call), proofs);
         List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
         Draft draft = Draft.of(
                 id,
@@ -60,6 +63,9 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
                 proofBundle,
                 wallet,
                 signersIn(fields));
+        if (!proofs.stream().allMatch(call.grant()::mayRead)) {
+            call.grant().requireEveryAccount();
+        }
         services.reads().shown(services.client().floor());
         explain(call, draft);
     }
@@ -77,13 +83,15 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
 
     /**
      * Restricts the proofs to the token's accounts, because a draft shows the balance of every account that it names.
+     * The proofs are collected, since one of absence shows a record that the draft does not name.
      */
-    private static ProofBundle visibleTo(TokenGrant grant, ProofBundle whole) {
+    private static ProofBundle visibleTo(TokenGrant grant, ProofBundle whole, List<RecordProof> proofs) {
         return new ProofBundle(whole.genesis(), whole::epoch, key -> {
             if (key instanceof RecordKey.OfAccount(long number)) {
                 grant.requireAccount(number);
             }
-            return whole.proofOf(key);
+            proofs.add(whole.proofOf(key));
+            return proofs.getLast();
         });
     }
 

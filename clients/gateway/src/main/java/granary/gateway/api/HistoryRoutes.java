@@ -188,7 +188,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         AccountReading account =
                 services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
         if (account.account().isEmpty()) {
-            throw Problem.NOT_FOUND.because("there is no account " + number).withProof(account.proof());
+            throw Problem.NOT_FOUND.because("there is no account " + number).withAbsence(account.proof(), call.grant());
         }
     }
 

@@ -5,6 +5,7 @@ import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
+import granary.gateway.http.Unpaid;
 import granary.gateway.keys.KeyJson;
 import granary.gateway.keys.KeyOutcome;
 import granary.gateway.keys.RequestState;
@@ -31,6 +32,7 @@ record KeyReport(GatewayServices services, ApiCall call) {
                 throw (withheld.reason() == KeyOutcome.Reason.CANCELLED
                                 ? Problem.CANCELLED.because("the key was cancelled before it was used")
                                 : Problem.EXPIRED.because("nothing had run by the request's not_after"))
+                        .provenBy(Unpaid.by(withheld.note()))
                         .with("result", KeyJson.brief(withheld));
             case KeyOutcome.Ran _, KeyOutcome.Expired _ -> {
                 Receipts.Proven proven = proofOf(outcome, proofs);

@@ -31,7 +31,6 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
         @Override
         public void signed(List<Transaction> notes) {
             call.logSignatures(notes.stream().map(Transaction::key).toList());
-            call.beginSending();
         }
     }
 
@@ -51,7 +50,6 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
     private void cancel(ApiCall call) throws InterruptedException, TimeoutException {
         RequestState state = services.requestKeys()
                 .cancel(IdempotencyKey.of(call.nameInPath("key")), call::timeLeft, new TokenCanceller(call));
-        call.endSending();
         ObjectNode json = new KeyReport(services, call).describe(state);
         if (!state.isSpentUnrun()) {
             throw Problem.KEY_USED

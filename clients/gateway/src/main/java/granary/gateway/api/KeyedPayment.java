@@ -10,7 +10,9 @@ import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
+import granary.gateway.http.Unpaid;
 import granary.gateway.keys.BulkOpening;
+import granary.gateway.keys.BulkRoutes;
 import granary.gateway.keys.KeyChain;
 import granary.gateway.keys.KeyOutcome;
 import granary.gateway.keys.OldRequests;
@@ -20,11 +22,10 @@ import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one request to its key's one outcome, by the rules of {@link granary.gateway.keys}. It says nothing final that a
@@ -39,13 +40,7 @@ final class KeyedPayment {
     private final Fingerprint fingerprint;
     private final boolean bulk;
     private final AttemptSigner signer;
-    private final long beganMillis;
-
-    /** Whether a copy of this request was called a mistake after this one began. Its caller may have given it up. */
-    private boolean overtaken;
-
-    /** What the last attempt found wrong with the request. */
-    private @Nullable ProblemException mistake;
+    private final MistakeNotes mistakes;
 
     /** A bulk's transfers, as they were signed along with its opening, until they are sent. */
     private List<Transaction> unsent = List.of();
@@ -53,6 +48,7 @@ final class KeyedPayment {
     KeyedPayment(
             GatewayServices services,
             ApiCall call,
+            MistakeNotes mistakes,
             PaymentRequest request,
             Fingerprint fingerprint,
             boolean bulk,
@@ -63,8 +59,8 @@ final class KeyedPayment {
         this.fingerprint = fingerprint;
         this.bulk = bulk;
         keys = services.requestKeys();
-        beganMillis = System.currentTimeMillis() - call.elapsed().toMillis();
-        signer = new AttemptSigner(call, request, fingerprint, notAfterMillis);
+        this.mistakes = mistakes;
+        signer = new AttemptSigner(services.genesis().timing(), call, request, fingerprint, notAfterMillis);
     }
 
     /** Throws unless the use is a cancellation, or is of a request with this fingerprint. */
@@ -82,7 +78,7 @@ final class KeyedPayment {
             return traced.get();
         }
         KeyAnswer answer = found.<KeyAnswer>map(use -> new KeyAnswer.Used(use, Optional.empty()))
-                .orElseGet(() -> claim(new KeyChain(keys.names(), key.text()), view));
+                .orElseGet(() -> claimUnlessMistaken(key, view));
         if (!(answer instanceof KeyAnswer.Used(KeyUse use, var _))) {
             return unknown((KeyAnswer.Unknown) answer);
         }
@@ -93,7 +89,7 @@ final class KeyedPayment {
         } else if (opening.get().old()) {
             return keys.stateOf(use, keys.log().view(call::timeLeft));
         }
-        return new RequestState.Bulk(opening.get(), payItems(keys.itemsOf(use, opening.get())));
+        return new RequestState.Bulk(opening.get(), payItems(use, opening.get()));
     }
 
     /** If the use is of this very request, only a trace that has paid in its place says more. */
@@ -109,79 +105,85 @@ final class KeyedPayment {
         return new TracedRequests(services, call, request, fingerprint).among(others);
     }
 
+    /** What makes the request a mistake here may not have kept another try from using its key. */
+    private KeyAnswer claimUnlessMistaken(IdempotencyKey key, KeyView view) {
+        var chain = new KeyChain(keys.names(), key.text());
+        try {
+            return claim(chain, view);
+        } catch (RuntimeException failure) {
+            ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
+            Optional<Unpaid> proof = mistakes.prove(fingerprint, call::timeLeft);
+            if (proof.isPresent()) {
+                throw mistake.provenBy(proof.get());
+            }
+            return new KeyAnswer.Used(
+                    keys.find(keys.log().view(call::timeLeft), key).orElseThrow(() -> mistake), Optional.empty());
+        }
+    }
+
     /** Returns the first use that does not pass on, unless the time runs out. */
     private KeyAnswer claim(KeyChain chain, KeyView view) {
-        int first = chain.endIn(view).index();
-        overtaken = IntStream.iterate(first - 1, index -> index >= 0, index -> index - 1)
-                .mapToObj(index -> view.find(chain.link(index)))
-                .flatMap(Optional::stream)
-                .takeWhile(use -> use.timeMillis() >= beganMillis)
-                .anyMatch(this::overtakes);
-        for (int index = first; ; index++) {
-            PaymentKey key = chain.link(index);
-            mistake = null;
+        for (int index = chain.endIn(view).index(); ; index++) {
+            int link = index;
             unsent = List.of();
             KeyAnswer answer = keys.log()
-                    .use(List.of(key), call::timeLeft, attempt -> attempt(attempt, key))
+                    .use(List.of(chain.link(link)), call::timeLeft, attempt -> attempt(attempt, chain, link))
                     .getFirst();
-            if (!(answer instanceof KeyAnswer.Used(KeyUse use, var own))) {
+            if (!(answer instanceof KeyAnswer.Used(KeyUse use, var _)) || !KeyChain.passesOn(use)) {
                 return answer;
+            } else if (use.fingerprint().equals(keys.names().reopening(fingerprint))) {
+                throw mistakes.sendAgain();
             }
-            call.endSending();
-            if (!KeyChain.passesOn(use)) {
-                return answer;
-            }
-            if (mistake != null && (own.isPresent() || overtakes(use))) {
-                throw mistake;
-            }
-            overtaken |= overtakes(use);
         }
     }
 
-    private boolean overtakes(KeyUse passed) {
-        return passed.note() && passed.fingerprint().equals(fingerprint) && passed.timeMillis() >= beganMillis;
-    }
-
-    private List<Transaction> attempt(Attempt attempt, PaymentKey key) {
-        mistake = null;
+    private List<Transaction> attempt(Attempt attempt, KeyChain chain, int link) {
+        PaymentKey key = chain.link(link);
         unsent = List.of();
         List<Transaction> signed;
-        try {
-            if (bulk && !signer.hasLapsed(attempt)) {
-                unsent = signer.whole(attempt, keys.names().items(key, fingerprint, request.size()));
-                signed = signer.note(
-                        attempt,
-                        BulkOpening.of(request.size(), request.payers()).note());
-            } else {
-                signed = bulk ? signer.note(attempt, new Note.Lapsed()) : signer.single(attempt, key);
-            }
-        } catch (RuntimeException failure) {
-            mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
-            signed = signer.note(attempt, KeyChain.MISTAKE);
+        if (!bulk) {
+            signed = signer.single(attempt, key);
+        } else if (signer.hasLapsed(attempt)) {
+            signed = signer.note(attempt, List.of(), new Note.Lapsed());
+        } else {
+            signed = signer.whole(attempt, keys.names().items(key, fingerprint, request.size()));
         }
-        if (overtaken && mistake == null) {
-            throw Problem.UNANSWERED.because(
-                    "a copy of this request has just been found to be a mistake. Send it again if it is not");
+        if (signed.getFirst().body().isNote()) {
+            return signer.logged(signed);
         }
-        signer.logged(unsent.isEmpty() ? signed : unsent);
-        return signed;
+        Optional<TransactionBody> reopening = mistakes.reopening(attempt, chain, link, fingerprint);
+        if (reopening.isPresent()) {
+            call.admitNote();
+            return attempt.signNotes(List.of(reopening.get()));
+        } else if (!bulk) {
+            return signer.logged(signed);
+        }
+        unsent = signer.logged(signed);
+        return signer.note(
+                attempt,
+                new BulkRoutes(keys.names(), key).guardsFor(request.routesTaken()),
+                BulkOpening.of(request.size(), request.payers()).note());
     }
 
-    private List<KeyOutcome> payItems(List<PaymentKey> items) {
-        return keys
-                .log()
-                .use(items, call::timeLeft, attempt -> {
-                    List<Transaction> ready = unsent;
-                    unsent = List.of();
-                    if (ready.isEmpty() || signer.hasLapsed(attempt)) {
-                        return signer.logged(signer.rest(attempt, items));
-                    }
-                    call.beginSending();
-                    return attempt.open().stream().map(ready::get).toList();
-                })
-                .stream()
-                .map(KeyOutcome::of)
-                .toList();
+    private List<KeyOutcome> payItems(KeyUse use, BulkOpening opening) {
+        List<PaymentKey> items = keys.itemsOf(use, opening);
+        var routes = new BulkRoutes(keys.names(), use.keys().getFirst());
+        List<KeyAnswer> answers = keys.log().use(items, call::timeLeft, attempt -> {
+            List<Transaction> ready = unsent;
+            unsent = List.of();
+            return ready.isEmpty() || signer.hasLapsed(attempt)
+                    ? signer.logged(signer.rest(attempt, items, routes))
+                    : attempt.open().stream().map(ready::get).toList();
+        });
+        signer.lacks().forEach((place, lack) -> {
+            if (answers.get(place) instanceof KeyAnswer.Unknown) {
+                throw Problem.SIGNER_UNAVAILABLE.because(
+                        ("the bulk has begun, but this gateway cannot sign all of it. GET /v1/keys/{key} shows what is left, and DELETE"
+                                        + " cancels that. transfers[%d]: %s")
+                                .formatted(place, lack));
+            }
+        });
+        return answers.stream().map(KeyOutcome::of).toList();
     }
 
     private RequestState unknown(KeyAnswer.Unknown answer) {

@@ -7,7 +7,6 @@ import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.RequestFields;
 import granary.gateway.keys.KeyChain;
-import granary.gateway.keys.KeyOutcome;
 import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Claim;
 import granary.protocol.register.Asset;
@@ -16,13 +15,13 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -39,7 +38,7 @@ final class OperationsRequest implements PaymentRequest {
         this.means = means;
         this.call = call;
         this.numbers = numbers;
-        labels = TransactionLabels.of(fields, means.genesis());
+        labels = TransactionLabels.of(fields);
         json = fields.list("operations");
     }
 
@@ -54,13 +53,12 @@ final class OperationsRequest implements PaymentRequest {
     }
 
     @Override
-    public boolean hasChosenId(int place) {
-        return labels.id().isPresent();
+    public Optional<TransactionId> chosenId(int place) {
+        return labels.id();
     }
 
     @Override
-    public SortedMap<Integer, Transaction> sign(
-            SortedMap<Integer, Stamp> stamps, Optional<BiConsumer<Integer, KeyOutcome.Reason>> withhold) {
+    public SortedMap<Integer, Transaction> sign(SortedMap<Integer, Stamp> stamps, Optional<Begun> begun) {
         Stamp stamp = stamps.firstEntry().getValue();
         ProofBundle proofBundle = means.services().proofBundle(call);
         List<Operation> operations = OperationJson.read(numbers.fillIn(json, proofBundle), proofBundle);

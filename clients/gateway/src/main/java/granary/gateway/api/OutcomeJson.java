@@ -7,6 +7,7 @@ import granary.gateway.http.ErrorCatalogue;
 import granary.gateway.http.Json;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
+import granary.gateway.http.Unpaid;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.Operation;
@@ -68,12 +69,16 @@ final class OutcomeJson {
                         .header("Location", "/v1/transactions/" + key.origin() + "/" + key.id() + "/" + key.bodyHash());
                 call.answerUnknown(json);
             }
-            case Answer.Refused refused ->
-                throw new ProblemException(ErrorCatalogue.refusal(refused.outcome()), detailOf(refused))
+            case Answer.Refused refused -> {
+                ProblemException problem = new ProblemException(
+                                ErrorCatalogue.refusal(refused.outcome()), detailOf(refused))
                         .with("result", json);
-            case Answer.Expired _ ->
+                throw Unpaid.by(refused).map(problem::provenBy).orElse(problem);
+            }
+            case Answer.Expired expired ->
                 throw Problem.EXPIRED
                         .because("the executors have signed that it never ran")
+                        .provenBy(Unpaid.by(expired))
                         .with("result", json);
             case Answer.Invalid invalid ->
                 throw Problem.BAD_TRANSACTION.because(invalid.fault().explanation());

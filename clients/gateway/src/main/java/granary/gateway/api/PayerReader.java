@@ -44,7 +44,7 @@ final class PayerReader {
     private record Wanted(List<Long> numbers, Supplier<Duration> timeLeft) {}
 
     /** The signers are those that the wallet has, which may be fewer than the threshold. */
-    record Payer(AssetId asset, int scale, List<Signer> signers, int threshold) {}
+    record Payer(AssetId asset, int scale, List<Signer> signers, int threshold, long balance) {}
 
     PayerReader(GatewayServices services, Wallet wallet, AssetScaleCache scales) {
         client = services.client();
@@ -106,6 +106,7 @@ final class PayerReader {
                 account.asset(),
                 scales.scaleOf(account.asset(), call.timeLeft()),
                 wallet.signersFor(account),
-                account.keys().threshold());
+                account.keys().threshold(),
+                account.balance());
     }
 }

@@ -85,7 +85,6 @@ public record PaymentFileRoutes(
         @Override
         public void beginSending() {
             call.requireStillAdmitted();
-            call.beginSending();
         }
 
         @Override
@@ -164,7 +163,6 @@ public record PaymentFileRoutes(
     }
 
     private static void answerIfCancelled(ApiCall call, boolean cancelled, String name, JsonNode found) {
-        call.endSending();
         if (!cancelled) {
             throw Problem.KEY_USED.because("nothing was left to cancel").with(name, found);
         }

@@ -1,7 +1,8 @@
 package granary.gateway.api;
 
-import granary.gateway.keys.KeyOutcome;
+import granary.client.interbank.Route;
 import granary.protocol.keys.Claim;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -9,27 +10,43 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.BiConsumer;
 
 /** A request's body, read as far as that needs no ledger. Its transactions are named by their places in it. */
 interface PaymentRequest {
     /** What one attempt puts in one transaction. The id is for a transaction whose caller has chosen none. */
     record Stamp(TransactionId id, Claim claim) {}
 
+    /** A bulk that has begun, whose transfers each stand alone. */
+    interface Begun {
+        boolean tookRoutes();
+
+        boolean tookRoute(AssetId from, AssetId to);
+
+        /** Ends the transfer for good, since the ledger or the route's owner shows that its route cannot carry it. */
+        void refuse(int place);
+
+        /** Leaves the transfer to a gateway that has what this one lacks. */
+        void leave(int place, String lack);
+    }
+
     int size();
 
     /** Returns the accounts that the request names as payers. */
     Set<Long> payers();
 
-    boolean hasChosenId(int place);
+    Optional<TransactionId> chosenId(int place);
 
     /**
-     * Reads the ledger, and signs a transaction for each place that is not withheld.
+     * Reads the ledger, and signs a transaction for each place that it can.
      *
-     * @param withhold is told of each place that cannot be signed now. If it is empty, the first such mistake is thrown
+     * @param begun is told of each place that cannot be signed. If it is empty, the first such mistake is thrown
      */
-    SortedMap<Integer, Transaction> sign(
-            SortedMap<Integer, Stamp> stamps, Optional<BiConsumer<Integer, KeyOutcome.Reason>> withhold);
+    SortedMap<Integer, Transaction> sign(SortedMap<Integer, Stamp> stamps, Optional<Begun> begun);
+
+    /** Returns the routes of the transactions that were signed last. */
+    default Set<Route> routesTaken() {
+        return Set.of();
+    }
 
     /** Whether a transaction with this origin could have been made for the request. */
     boolean mayHaveOrigin(long origin);

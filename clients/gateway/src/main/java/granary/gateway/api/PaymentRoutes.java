@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.interbank.RouteFile;
 import granary.client.keys.KeyView;
+import granary.client.keys.KeyedNote;
 import granary.client.sign.Wallet;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorMapper;
@@ -9,6 +10,7 @@ import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
+import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RequestFields;
@@ -102,28 +104,27 @@ public final class PaymentRoutes implements RouteGroup {
             var _ = key.text();
         }
         List<String> names = Stream.concat(known.stream(), Stream.of(NOT_AFTER)).toList();
-        RequestFields fields = known.contains(TRANSFERS)
-                ? call.bodyInTurn(names, length -> mostMemoryForBulk(call, length))
-                : call.body(names);
-        call.holdWithBody(memoryFor(call, fields.json()));
-        // No body is valid for two routes, so the body alone tells one request from another.
-        Fingerprint fingerprint = keys.names().fingerprint(HashDomain.LEAF.hash(Json.canonical(fields.json())));
+        var mistakes = new MistakeNotes(keys, call, key);
+        Fingerprint fingerprint = KeyedNote.NO_CONTENT;
         KeyedPayment payment;
         try {
+            RequestFields fields = known.contains(TRANSFERS)
+                    ? call.bodyInTurn(names, length -> mostMemoryForBulk(call, length))
+                    : call.body(names);
+            call.holdWithBody(memoryFor(call, fields.json()));
+            // No body is valid for two routes, so the body alone tells one request from another.
+            fingerprint = keys.names().fingerprint(HashDomain.LEAF.hash(Json.canonical(fields.json())));
             payment = new KeyedPayment(
                     services,
                     call,
+                    mistakes,
                     read.apply(fields),
                     fingerprint,
                     fields.has(TRANSFERS),
                     fields.optionalText(NOT_AFTER).map(time -> ApiCall.millis(NOT_AFTER, time)));
         } catch (RuntimeException failure) {
-            // No gateway can have signed this body, but its caller should hear that the key has another.
-            ErrorMapper.mistake(failure)
-                    .flatMap(_ -> keys.log().latest())
-                    .flatMap(view -> keys.find(view, key))
-                    .ifPresent(use -> KeyedPayment.requireSameRequest(use, fingerprint));
-            throw failure;
+            ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
+            throw mistakes.ofUnreadable(mistake, fingerprint);
         }
         try (KeyTurns.Turn turn =
                 turns.take(key.parsed().orElse(key.oldSpellings().getFirst()), call::timeLeft)) {

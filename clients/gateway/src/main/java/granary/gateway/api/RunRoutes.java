@@ -49,9 +49,7 @@ public final class RunRoutes implements RouteGroup {
         call.share().hold(MemoryCosts.ofPayments(PaymentRuns.CANCELLED_AT_ONCE, 0));
         RunStatus status = runs.within(call.timeLeft()).cancel(call.path("name", PaymentRuns::requireName), notes -> {
             call.logSignatures(notes.stream().map(Transaction::key).toList());
-            call.beginSending();
         });
-        call.endSending();
         JsonNode json = shown(status);
         if (status.hadFinished()) {
             throw Problem.KEY_USED.because("the run had nothing left to pay").with("run", json);

@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -58,7 +57,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         Account account = reading.account()
                 .orElseThrow(() -> Problem.NOT_FOUND
                         .because("there is no account " + number)
-                        .withProof(reading.proof()));
+                        .withAbsence(reading.proof(), call.grant()));
         int scale = scales.scaleOf(account.asset(), call.timeLeft());
         ObjectNode json = Json.object()
                 .put("number", number)
@@ -115,7 +114,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         AssetId id = call.path("id", AssetId::parse);
         RecordReading<Asset> reading =
                 services.reads().fresh(call, left -> services.client().asset(id, left), RecordReading::height);
-        Asset asset = found(reading, "asset " + id);
+        Asset asset = found(call, reading, "asset " + id);
         ObjectNode json = Json.object().put("id", id.toString()).setAll(OperationFields.of(asset.goods()));
         json.put("issuer", asset.issuer())
                 .put("issued", Amounts.format(asset.issued(), asset.goods().scale()));
@@ -126,10 +125,9 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         HoldId id = call.path("id", HoldId::parse);
         RecordReading<Hold> reading =
                 services.reads().fresh(call, left -> services.client().hold(id, left), RecordReading::height);
-        Hold hold = found(reading, "hold " + id);
+        Hold hold = found(call, reading, "hold " + id);
         Operation.PlaceHold terms = hold.terms();
-        if (LongStream.of(terms.from(), terms.to(), terms.poster(), terms.releaser())
-                .noneMatch(call.grant()::covers)) {
+        if (!call.grant().mayRead(reading.proof())) {
             throw Problem.NOT_GRANTED.because("this token is for none of that hold's accounts");
         }
         AssetId asset = scales.assetOf(terms.from(), call.timeLeft());
@@ -157,7 +155,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         int number = services.memberNumbered(call.pathNumber("member"));
         RecordReading<MemberBook> reading =
                 services.reads().fresh(call, left -> services.client().book(number, left), RecordReading::height);
-        MemberBook book = found(reading, "book of member " + number);
+        MemberBook book = found(call, reading, "book of member " + number);
         RecordLimits limits = services.epoch().capacity().limitsOf(number);
         Member member = services.epoch().members().get(number);
         ObjectNode json = Json.object()
@@ -173,9 +171,10 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
-    private static <T extends RegisterRecord> T found(RecordReading<T> reading, String name) {
+    private static <T extends RegisterRecord> T found(ApiCall call, RecordReading<T> reading, String name) {
         return reading.value()
-                .orElseThrow(() ->
-                        Problem.NOT_FOUND.because("the register has no " + name).withProof(reading.proof()));
+                .orElseThrow(() -> Problem.NOT_FOUND
+                        .because("the register has no " + name)
+                        .withAbsence(reading.proof(), call.grant()));
     }
 }

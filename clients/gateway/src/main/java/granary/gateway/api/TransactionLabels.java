@@ -3,7 +3,6 @@ package granary.gateway.api;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestFields;
 import granary.protocol.codec.Bytes;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -14,12 +13,8 @@ import java.util.Optional;
 record TransactionLabels(Optional<TransactionId> id, String reference, Bytes memo) {
     private static final int MAX_MEMO_BYTES = 1024;
 
-    static TransactionLabels of(RequestFields fields, Genesis genesis) {
-        Optional<TransactionId> id = fields.optional("id", TransactionId::parse);
-        if (id.isPresent() && id.get().opensMillis(genesis.timing()) > System.currentTimeMillis()) {
-            throw Problem.BAD_REQUEST.because("the id's time lies ahead; use a draft for a transaction that must wait");
-        }
-        return new TransactionLabels(id, referenceIn(fields), memoIn(fields));
+    static TransactionLabels of(RequestFields fields) {
+        return new TransactionLabels(fields.optional("id", TransactionId::parse), referenceIn(fields), memoIn(fields));
     }
 
     boolean areThoseOf(TransactionBody body) {

@@ -20,7 +20,7 @@ import java.util.Optional;
 record TransferOrder(long from, long to, String amount, Optional<AssetId> asset, TransactionLabels labels) {
     static final List<String> FIELDS = List.of("from", "to", "amount", "asset", "reference", "memo", "id");
 
-    static TransferOrder read(RequestFields fields, Genesis genesis, TokenGrant grant) {
+    static TransferOrder read(RequestFields fields, TokenGrant grant) {
         long from = fields.number("from", Origins.ACCOUNT_LIMIT);
         grant.requireAccount(from);
         return new TransferOrder(
@@ -28,7 +28,7 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                 fields.number("to", Origins.ACCOUNT_LIMIT),
                 fields.text("amount"),
                 fields.optional("asset", AssetId::parse),
-                TransactionLabels.of(fields, genesis));
+                TransactionLabels.of(fields));
     }
 
     /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */

@@ -11,7 +11,6 @@ import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestFields;
-import granary.gateway.keys.KeyOutcome;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
@@ -19,8 +18,10 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +29,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** One transfer, or those of a bulk. A transfer goes by a route if the payee holds another bank's money. */
@@ -41,6 +42,9 @@ final class TransfersRequest implements PaymentRequest {
     private final Set<Long> payers;
     private final boolean bulk;
 
+    /** The route of each routed transfer in the last attempt. */
+    private final SortedMap<Integer, Route> routed = new TreeMap<>();
+
     private TransfersRequest(SigningMeans means, ApiCall call, List<TransferOrder> orders, boolean bulk) {
         this.means = means;
         this.call = call;
@@ -50,8 +54,7 @@ final class TransfersRequest implements PaymentRequest {
     }
 
     static TransfersRequest single(SigningMeans means, ApiCall call, RequestFields fields) {
-        return new TransfersRequest(
-                means, call, List.of(TransferOrder.read(fields, means.genesis(), call.grant())), false);
+        return new TransfersRequest(means, call, List.of(TransferOrder.read(fields, call.grant())), false);
     }
 
     static TransfersRequest bulk(SigningMeans means, ApiCall call, JsonNode transfers) {
@@ -59,8 +62,7 @@ final class TransfersRequest implements PaymentRequest {
         var given = new HashSet<TransactionId>();
         for (JsonNode json : transfers) {
             try {
-                TransferOrder order = TransferOrder.read(
-                        new RequestFields(json, TransferOrder.FIELDS), means.genesis(), call.grant());
+                TransferOrder order = TransferOrder.read(new RequestFields(json, TransferOrder.FIELDS), call.grant());
                 if (order.labels().id().filter(id -> !given.add(id)).isPresent()) {
                     throw Problem.BAD_REQUEST.because("an earlier transfer has the same id");
                 }
@@ -83,64 +85,51 @@ final class TransfersRequest implements PaymentRequest {
     }
 
     @Override
-    public boolean hasChosenId(int place) {
-        return orders.get(place).labels().id().isPresent();
+    public Optional<TransactionId> chosenId(int place) {
+        return orders.get(place).labels().id();
     }
 
     @Override
-    public SortedMap<Integer, Transaction> sign(
-            SortedMap<Integer, Stamp> stamps, Optional<BiConsumer<Integer, KeyOutcome.Reason>> withhold) {
+    public SortedMap<Integer, Transaction> sign(SortedMap<Integer, Stamp> stamps, Optional<Begun> begun) {
         List<TransferOrder> open = stamps.keySet().stream().map(orders::get).toList();
         Map<Long, PayerReader.Payer> known =
                 means.payers().of(open.stream().map(TransferOrder::from).toList(), call);
         PaymentRouter router = means.router(call);
+        boolean tookRoutes = begun.filter(Begun::tookRoutes).isPresent();
         Map<Long, AssetId> payeeAssets = means.scales()
                 .assetsOf(
                         open.stream()
-                                .filter(order -> router.hasRoutesFrom(
-                                        payer(known, order.from()).asset()))
+                                .filter(order -> tookRoutes
+                                        || router.hasRoutesFrom(
+                                                payer(known, order.from()).asset()))
                                 .map(TransferOrder::to)
                                 .toList(),
                         call::timeLeft);
         var spending = new SpendingTotal(call.grant());
         var bodies = new TreeMap<Integer, TransactionBody>();
-        stamps.forEach((place, stamp) -> {
+        routed.clear();
+        stamps.forEach((place, stamp) -> orSetAside(List.of(place), begun, () -> {
             TransferOrder order = orders.get(place);
             PayerReader.Payer payer = payer(known, order.from());
-            try {
-                TransactionBody direct =
-                        order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
-                bodies.put(
-                        place,
-                        Optional.ofNullable(payeeAssets.get(order.to()))
-                                .flatMap(wanted -> router.admit(Route.paymentIn(direct), payer.asset(), wanted))
-                                .map(route -> router.through(route, direct))
-                                .orElse(direct));
-            } catch (ProblemException | TradeException | MalformedException | NotGrantedException mistake) {
-                ProblemException problem = ErrorMapper.foreseen(mistake).orElseThrow();
-                if (withhold.isPresent() && problem.is(Problem.MISSING_SIGNER)) {
-                    withhold.get().accept(place, KeyOutcome.Reason.MISSING_SIGNER);
-                } else if (withhold.isPresent() && isRoutes(problem)) {
-                    withhold.get().accept(place, KeyOutcome.Reason.NO_ROUTE);
-                } else {
-                    throw bulk ? problem.at(nameOf(place)) : problem;
-                }
+            TransactionBody direct =
+                    order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
+            AssetId wanted = payeeAssets.getOrDefault(order.to(), payer.asset());
+            Optional<Route> route = router.find(Route.paymentIn(direct), payer.asset(), wanted);
+            if (route.isEmpty() && tookRoutes && begun.orElseThrow().tookRoute(payer.asset(), wanted)) {
+                throw TradeException.lacking(
+                        TradeException.Reason.NO_ROUTE,
+                        "this gateway has no route from " + payer.asset() + " to " + wanted);
             }
-        });
-        try {
-            return signed(bodies, router, known);
-        } catch (TradeException declined) {
-            if (withhold.isEmpty() || declined.reason() != TradeException.Reason.NO_ROUTE) {
-                throw declined;
-            }
-            for (int place : List.copyOf(bodies.keySet())) {
-                if (!router.ownersOf(List.of(bodies.get(place))).isEmpty()) {
-                    bodies.remove(place);
-                    withhold.get().accept(place, KeyOutcome.Reason.NO_ROUTE);
-                }
-            }
-            return signed(bodies, router, known);
-        }
+            bodies.put(place, route.map(taken -> router.through(taken, direct)).orElse(direct));
+            route.ifPresent(taken -> routed.put(place, taken));
+        }));
+        reserveRoutes(bodies, router, known, begun);
+        return signedByOwners(bodies, router, known, begun);
+    }
+
+    @Override
+    public Set<Route> routesTaken() {
+        return Set.copyOf(routed.values());
     }
 
     @Override
@@ -161,6 +150,72 @@ final class TransfersRequest implements PaymentRequest {
                             && order.labels().areThoseOf(body)
                             && isPayment(body, order, means.scales().scaleOf(asset, call.timeLeft()));
                 });
+    }
+
+    /**
+     * A token that may not read a route's balance must not find it by trying amounts. So this test comes after all others,
+     * and what such a token's payer does not have is left for the ledger to refuse.
+     */
+    private void reserveRoutes(
+            SortedMap<Integer, TransactionBody> bodies,
+            PaymentRouter router,
+            Map<Long, PayerReader.Payer> known,
+            Optional<Begun> begun) {
+        var funds = new HashMap<Long, Long>();
+        routed.forEach((place, route) -> orSetAside(List.of(place), begun, () -> {
+            TransactionBody body = Objects.requireNonNull(bodies.remove(place));
+            Operation.Transfer payment = Route.paymentIn(body);
+            long left = funds.getOrDefault(
+                    payment.from(), payer(known, payment.from()).balance());
+            if (payment.amount() <= left || call.grant().covers(route.out())) {
+                router.reserve(payment, route);
+                funds.put(payment.from(), Math.max(0, left - payment.amount()));
+            }
+            bodies.put(place, body);
+        }));
+    }
+
+    /** An owner declines all that it is shown together, though its reason may be one payer. */
+    private SortedMap<Integer, Transaction> signedByOwners(
+            SortedMap<Integer, TransactionBody> bodies,
+            PaymentRouter router,
+            Map<Long, PayerReader.Payer> known,
+            Optional<Begun> begun) {
+        try {
+            return signed(bodies, router, known);
+        } catch (TradeException declined) {
+            if (begun.isEmpty() || declined.reason() != TradeException.Reason.NO_ROUTE) {
+                throw declined;
+            }
+        }
+        record Group(@Nullable Route route, long payer) {}
+        var groups = new LinkedHashMap<Group, SortedMap<Integer, TransactionBody>>();
+        bodies.forEach((place, body) -> groups.computeIfAbsent(
+                        new Group(routed.get(place), body.origin()), _ -> new TreeMap<>())
+                .put(place, body));
+        var signed = new TreeMap<Integer, Transaction>();
+        groups.values()
+                .forEach(group -> orSetAside(
+                        List.copyOf(group.keySet()), begun, () -> signed.putAll(signed(group, router, known))));
+        return signed;
+    }
+
+    /** Takes a step for some transfers. Once a bulk has begun, trouble with their keys or their route stops only them. */
+    private void orSetAside(List<Integer> places, Optional<Begun> begun, Runnable step) {
+        try {
+            step.run();
+        } catch (ProblemException | TradeException | MalformedException | NotGrantedException mistake) {
+            ProblemException problem = ErrorMapper.foreseen(mistake).orElseThrow();
+            boolean local =
+                    problem.is(Problem.MISSING_SIGNER) || (mistake instanceof TradeException trade && trade.isLocal());
+            if (begun.isPresent() && local) {
+                places.forEach(place -> begun.get().leave(place, String.valueOf(problem.getMessage())));
+            } else if (begun.isPresent() && isRoutes(problem)) {
+                places.forEach(begun.get()::refuse);
+            } else {
+                throw bulk ? problem.at(nameOf(places.getFirst())) : problem;
+            }
+        }
     }
 
     private SortedMap<Integer, Transaction> signed(

@@ -24,6 +24,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -137,14 +138,26 @@ public final class ApiCall {
         admission.logSignature(notes.caller(), line, bytes);
     }
 
-    /** Must be called before anything is sent to the ledger. No error can then say that the request did nothing. */
-    public void beginSending() {
-        notes.beginSending();
+    /** Must be called before a note is sent that has no line in the log. */
+    public void admitNote() {
+        requireStillAdmitted();
+        admission.store(notes.caller(), STORED_BYTES);
     }
 
-    /** Says that a key's use has defeated all that this request had sent, or has shown its outcome. */
-    public void endSending() {
-        notes.endSending();
+    /**
+     * Whether the caller has closed its connection. The body must have been read. Looking may take a byte of a pipelined
+     * request, and the connection then ends with this answer.
+     */
+    public boolean isAbandoned() {
+        try {
+            int count = RequestAdmission.connectionOf(context).fill(BufferUtil.allocate(1));
+            if (count != 0) {
+                context.header("Connection", "close");
+            }
+            return count < 0;
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     /** Counts the outcome of a transaction that this request sent. */

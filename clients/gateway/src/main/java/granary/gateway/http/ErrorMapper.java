@@ -38,14 +38,15 @@ public final class ErrorMapper {
     /** The supplier says how soon a request that was unanswered is worth sending again. */
     public void addTo(JavalinConfig config, Supplier<Duration> retryAfter) {
         config.routes.exception(Exception.class, (e, context) -> {
-            ProblemException problem = problem(e, context);
+            ProblemException problem = advised(problem(e), context);
             problem.answer(context, problem.is(Problem.UNANSWERED) ? retryAfter.get() : SOON);
         });
         config.routes.exception(HttpResponseException.class, (e, context) -> {
             if (e instanceof MethodNotAllowedResponse) {
                 e.getDetails().values().forEach(methods -> context.header("Allow", methods));
             }
-            ofStatus(e.getStatus(), "/openapi.json lists the routes").answer(context, SOON);
+            advised(ofStatus(e.getStatus(), "/openapi.json lists the routes"), context)
+                    .answer(context, SOON);
         });
         config.jetty.modifyServer(server -> server.setErrorHandler(this::answerMalformedRequest));
     }
@@ -70,21 +71,13 @@ public final class ErrorMapper {
         };
     }
 
-    /** Returns the problem if the failure is a mistake in the request itself, and not in its token. */
+    /** Returns the problem if the failure is one that the caller must correct. */
     public static Optional<ProblemException> mistake(Throwable failure) {
-        return foreseen(failure)
-                .filter(problem -> problem.retry() == RetryAdvice.CORRECTED && !problem.is(Problem.NOT_GRANTED));
+        return foreseen(failure).filter(problem -> problem.retry() == RetryAdvice.CORRECTED);
     }
 
-    /** Once a request may have sent something, no failure may tell its caller that it did nothing. */
-    private ProblemException problem(Throwable failure, Context context) {
-        ProblemException problem = problem(failure);
-        boolean mayHaveSent = RequestLogContext.find(context)
-                .filter(RequestLogContext::mayHaveSent)
-                .isPresent();
-        return mayHaveSent && problem.retry() == RetryAdvice.CORRECTED
-                ? Problem.UNANSWERED.because("something was sent before this went wrong: " + problem.getMessage())
-                : problem;
+    private static ProblemException advised(ProblemException problem, Context context) {
+        return Unpaid.adviceFor(context.req().getMethod(), context.path(), problem);
     }
 
     private ProblemException problem(Throwable failure) {
@@ -141,8 +134,11 @@ public final class ErrorMapper {
 
     /** Answers a request that Jetty rejects before any route sees it. */
     private boolean answerMalformedRequest(Request request, Response response, Callback callback) {
-        ObjectNode problem = ofStatus(
-                        response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)))
+        ObjectNode problem = Unpaid.adviceFor(
+                        request.getMethod(),
+                        String.valueOf(request.getHttpURI().getPath()),
+                        ofStatus(
+                                response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE))))
                 .toJson();
         response.setStatus(problem.get("status").intValue());
         if (response.getStatus() == Problem.UNANSWERED.type().status()) {

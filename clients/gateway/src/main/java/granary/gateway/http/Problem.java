@@ -10,7 +10,7 @@ public enum Problem {
     WRONG_SCALE(400, RetryAdvice.CORRECTED, "An amount has more decimal places than its asset"),
     BAD_IDEMPOTENCY_KEY(400, RetryAdvice.CORRECTED, "The Idempotency-Key header is missing or malformed"),
     BAD_DRAFT(400, RetryAdvice.CORRECTED, "The draft is damaged, forged or for another network"),
-    BAD_TRANSACTION(400, RetryAdvice.CORRECTED, "The transaction is malformed, forged or for another network"),
+    BAD_TRANSACTION(400, RetryAdvice.LOOK_UP, "The transaction is malformed, forged or for another network"),
     NO_TOKEN(401, RetryAdvice.CORRECTED, "The request needs a valid token"),
     NOT_GRANTED(403, RetryAdvice.CORRECTED, "The request is beyond the token's right or its limits"),
     FOREIGN_ORIGIN(403, RetryAdvice.CORRECTED, "Pages from that origin may not make this request"),
@@ -20,7 +20,7 @@ public enum Problem {
     KEY_FORGOTTEN(409, RetryAdvice.LOOK_UP, "The key was used in release 0.2, and only a trace of its request is left"),
     TOO_LARGE(413, RetryAdvice.CORRECTED, "The request is too large"),
     WRONG_HOST(421, RetryAdvice.CORRECTED, "The gateway does not answer to that name"),
-    KEY_REUSED(422, RetryAdvice.CORRECTED, "The Idempotency-Key was first used for another request"),
+    KEY_REUSED(422, RetryAdvice.LOOK_UP, "The Idempotency-Key was first used for another request"),
     UNKNOWN_ACCOUNT(422, RetryAdvice.CORRECTED, "The request names an account that does not exist"),
     UNKNOWN_ASSET(422, RetryAdvice.CORRECTED, "The request names an asset that does not exist"),
     UNKNOWN_HOLD(422, RetryAdvice.CORRECTED, "The request names a hold that is not on file"),
@@ -36,7 +36,7 @@ public enum Problem {
     UNANSWERED(503, RetryAdvice.SAME, "The ledger proved no answer in time"),
     BELOW_FLOOR(503, RetryAdvice.SAME, "The ledger has not been seen to reach that height"),
     SIGNER_UNAVAILABLE(
-            503, RetryAdvice.SAME, "A key cannot sign now: its HSM, or its route's gateway, is away or locked"),
+            503, RetryAdvice.SAME, "A key or a route is missing here, or its HSM or gateway is away or locked"),
     JOURNAL_FAILED(503, RetryAdvice.SAME, "The gateway cannot write to its disk, and the outcome is unknown");
 
     private final int status;

@@ -1,6 +1,7 @@
 package granary.gateway.http;
 
-import granary.protocol.codec.Encodable;
+import granary.gateway.access.TokenGrant;
+import granary.protocol.register.RecordProof;
 import io.javalin.http.Context;
 import java.time.Duration;
 import tools.jackson.databind.JsonNode;
@@ -15,6 +16,7 @@ public final class ProblemException extends RuntimeException {
 
     private final ProblemType type;
     private final ObjectNode extensions = Json.object();
+    private boolean proven;
 
     public ProblemException(ProblemType type, String detail) {
         super(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)), null, false, false);
@@ -26,9 +28,28 @@ public final class ProblemException extends RuntimeException {
         return this;
     }
 
-    public ProblemException withProof(Encodable proof) {
-        extensions.put("proof", Json.base64(proof));
+    /** Adds a proof of absence, unless the neighbouring record in it is one that the token may not read. */
+    public ProblemException withAbsence(RecordProof proof, TokenGrant grant) {
+        if (grant.mayRead(proof)) {
+            extensions.put("proof", Json.base64(proof));
+        }
         return this;
+    }
+
+    public ProblemException provenBy(Unpaid proof) {
+        proven = true;
+        return this;
+    }
+
+    boolean isProven() {
+        return proven;
+    }
+
+    ProblemException advising(RetryAdvice retry) {
+        var advised = new ProblemException(
+                new ProblemType(type.code(), type.status(), retry, type.title()), String.valueOf(getMessage()));
+        advised.extensions.setAll(extensions);
+        return advised;
     }
 
     /** Returns the same problem, with the part of the request that caused it. */

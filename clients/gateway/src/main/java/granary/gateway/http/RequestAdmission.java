@@ -190,11 +190,15 @@ public final class RequestAdmission {
                 || authenticator.isUnrevoked(String.valueOf(context.header("Authorization")), timeLeft);
     }
 
-    void logSignature(ApiCaller caller, JsonNode line, long storedBytes) {
+    void store(ApiCaller caller, long storedBytes) {
         if (!disk.tryStore(caller.name(), storedBytes)) {
             throw Problem.OVER_QUOTA.because(
                     "the gateway's disk is nearly full, and the rest is kept for other callers");
         }
+    }
+
+    void logSignature(ApiCaller caller, JsonNode line, long storedBytes) {
+        store(caller, storedBytes);
         if (!log.signature(line)) {
             throw Problem.JOURNAL_FAILED.because("it cannot write its access log, and signs nothing until it can");
         }

@@ -19,7 +19,6 @@ final class RequestLogContext {
     private @Nullable RequestClass requestClass;
     private @Nullable String query;
     private @Nullable String problem;
-    private boolean sending;
 
     private RequestLogContext(Context context, Authenticator.Identity identity) {
         this.context = context;
@@ -58,18 +57,6 @@ final class RequestLogContext {
     /** Only a query whose parameters the route knows is logged, since a caller may have put its token in another. */
     void acceptQuery() {
         query = context.queryString();
-    }
-
-    void beginSending() {
-        sending = true;
-    }
-
-    void endSending() {
-        sending = false;
-    }
-
-    boolean mayHaveSent() {
-        return sending;
     }
 
     void fail(String code) {

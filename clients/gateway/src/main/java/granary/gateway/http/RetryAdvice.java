@@ -6,12 +6,16 @@ import java.util.Locale;
 public enum RetryAdvice {
     /** The caller sends the same request again, with the same idempotency key. An earlier try may have run. */
     SAME,
-    /** This request did nothing, and will not until something is corrected. */
+    /** Nothing has been paid under the key, and no earlier try of this request will pay. */
     CORRECTED,
     /** The outcome is final, and nothing moved. Another attempt needs a new idempotency key. */
     NEW_KEY,
-    /** Another transaction under this key or id may have made the same payment. The caller must look it up first. */
+    /** An earlier try or another transaction under this name may have paid, and the same request will not tell. */
     LOOK_UP;
+
+    boolean saysUnpaid() {
+        return this == CORRECTED || this == NEW_KEY;
+    }
 
     @Override
     public String toString() {

@@ -34,8 +34,12 @@ public sealed interface KeyOutcome {
         }
     }
 
-    /** A note at that height has used the key, so that nothing is paid. */
-    record Withheld(Reason reason, long height) implements KeyOutcome {
+    /** A note has used the key, so that nothing is paid. */
+    record Withheld(Reason reason, KeyUse note) implements KeyOutcome {
+        public long height() {
+            return note.height();
+        }
+
         @Override
         public Optional<TransactionKey> key() {
             return Optional.empty();
@@ -50,7 +54,7 @@ public sealed interface KeyOutcome {
         }
     }
 
-    /** Why a key was used by a note. The last two befall a bulk's transfer that can no longer be signed. */
+    /** Why a key was used by a note. The last two are of a bulk's transfers, and only older logs have the last. */
     enum Reason {
         CANCELLED,
         LAPSED,
@@ -83,9 +87,8 @@ public sealed interface KeyOutcome {
             case KeyAnswer.Unknown(var attempt) -> new Unknown(attempt);
             case KeyAnswer.Used(KeyUse use, var own) ->
                 Note.in(use)
-                        .map(note -> note instanceof Note.Earlier earlier
-                                ? of(earlier)
-                                : new Withheld(Reason.of(note), use.height()))
+                        .map(note ->
+                                note instanceof Note.Earlier earlier ? of(earlier) : new Withheld(Reason.of(note), use))
                         .orElseGet(() -> new Ran(use.transaction(), use.outcome(), use.height(), use.position(), own));
         };
     }

@@ -124,7 +124,7 @@ public final class RequestKeys {
     }
 
     /** A key is not reported as unpaid while a trace says that it may have paid. */
-    private RequestState stateIn(KeyView view, IdempotencyKey key) {
+    public RequestState stateIn(KeyView view, IdempotencyKey key) {
         Optional<KeyUse> found = find(view, key);
         Optional<RequestState> known = found.map(use -> stateOf(use, view));
         return known.filter(RequestState::hasPaid)

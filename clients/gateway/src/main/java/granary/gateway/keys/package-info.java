@@ -3,7 +3,7 @@
  *
  * <ul>
  *   <li>An {@code Idempotency-Key} names a chain of payment keys, and almost always only the first is used. A use that
- *       decides nothing passes on to the next link: the note of a mistake, or the refusal of an account number that the
+ *       decides nothing passes on to the next link: the note of a mistake or of its reopening, or the refusal of an account number that the
  *       gateway chose. Like any use, it defeats every attempt that is still in flight under that link.
  *   <li>The first use that does not pass on is the request's, for ever. For a bulk that is a note, and each transfer
  *       then has a key of its own.

@@ -9,37 +9,29 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class ErrorMapperTest {
     @Test
-    void noErrorSaysThatARequestDidNothingOnceItHasBegunToSend(@TempDir Path dir)
-            throws IOException, InterruptedException {
-        var authenticator = NoTokens.authenticator(dir);
+    void noErrorTellsAPayerThatNothingWasPaidWithoutAProof() throws IOException, InterruptedException {
         Javalin server = Javalin.create(javalin -> {
             new ErrorMapper().addTo(javalin, () -> Duration.ofSeconds(1));
-            javalin.routes.get("/{stage}/{problem}", context -> {
-                RequestLogContext notes = RequestLogContext.of(context, authenticator);
-                if (context.pathParam("stage").equals("sending")) {
-                    notes.beginSending();
-                }
+            javalin.routes.before("/{problem}", context -> {
                 throw Problem.valueOf(context.pathParam("problem")).because("it was asked for");
             });
         });
         server.start("127.0.0.1", 0);
-
         try (var http = HttpClient.newHttpClient()) {
-            for (Problem problem : Problem.values()) {
+            for (Problem problem : EnumSet.complementOf(EnumSet.of(Problem.BAD_IDEMPOTENCY_KEY))) {
                 RetryAdvice usual = problem.type().retry();
-                assertThat(advice(http, server, "checking/" + problem)).isEqualTo(usual.toString());
-                assertThat(advice(http, server, "sending/" + problem))
-                        .isEqualTo(usual == RetryAdvice.CORRECTED ? "same" : usual.toString());
+                assertThat(advice(http, server, "GET", problem)).isEqualTo(usual.toString());
+                assertThat(advice(http, server, "POST", problem))
+                        .isIn(usual.saysUnpaid() ? List.of("same", "look-up") : List.of(usual.toString()));
             }
         } finally {
             server.stop();
@@ -73,19 +65,20 @@ class ErrorMapperTest {
     private static List<String> codes(HttpClient http, Javalin server) throws IOException, InterruptedException {
         var codes = new ArrayList<String>();
         for (String path : List.of("journal", "fault", "jetty", "nothing")) {
-            codes.add(problem(http, server, path).get("code").stringValue());
+            codes.add(problem(http, server, "GET", path).get("code").stringValue());
         }
         return codes;
     }
 
-    private static String advice(HttpClient http, Javalin server, String path)
+    private static String advice(HttpClient http, Javalin server, String method, Problem problem)
             throws IOException, InterruptedException {
-        return problem(http, server, path).get("retry").stringValue();
+        return problem(http, server, method, problem.name()).get("retry").stringValue();
     }
 
-    private static JsonNode problem(HttpClient http, Javalin server, String path)
+    private static JsonNode problem(HttpClient http, Javalin server, String method, String path)
             throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + "/" + path))
+                .method(method, HttpRequest.BodyPublishers.noBody())
                 .build();
         return Json.tree(
                 http.send(request, HttpResponse.BodyHandlers.ofString()).body());

@@ -3,6 +3,7 @@ package granary.client.interbank;
 import granary.client.sign.SharedSigning;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
+import granary.client.trade.TradeException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
@@ -55,6 +56,13 @@ public final class PaymentRouter {
      * had too little.
      */
     public Optional<Route> admit(Transfer payment, AssetId from, AssetId to) {
+        Optional<Route> found = find(payment, from, to);
+        found.ifPresent(route -> reserve(payment, route));
+        return found;
+    }
+
+    /** Takes the first step of {@link #admit}, which does not depend on the route's balance. */
+    public Optional<Route> find(Transfer payment, AssetId from, AssetId to) {
         Optional<Route> found = routes.between(from, to);
         found.ifPresent(route -> admit(payment, route));
         return found;
@@ -133,13 +141,20 @@ public final class PaymentRouter {
     private void admit(Transfer payment, Route route) {
         Account out = route.requireUsable(proofBundle);
         if (ownersKeys(route).size() < out.keys().threshold()) {
-            throw route.unusable(
-                    "needs the keys of account %d. Add it again, with its owner's --gateway".formatted(route.out()));
+            throw TradeException.lacking(
+                    TradeException.Reason.NO_ROUTE,
+                    route
+                            + " needs the keys of account %d. Add it again, with its owner's --gateway"
+                                    .formatted(route.out()));
         }
         if (payment.from() == route.in() || payment.to() == route.out()) {
             throw route.unusable("cannot carry a payment from or to its own account");
         }
-        if (payment.amount() > out.balance() - admitted.getOrDefault(route, 0L)) {
+    }
+
+    /** Counts the payment against the balance of a route that {@link #find} has returned. */
+    public void reserve(Transfer payment, Route route) {
+        if (payment.amount() > proofBundle.account(route.out()).balance() - admitted.getOrDefault(route, 0L)) {
             throw route.unusable(
                     "cannot carry that much until its owner pays more into account %d. See: granary route list"
                             .formatted(route.out()));

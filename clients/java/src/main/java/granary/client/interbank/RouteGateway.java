@@ -137,9 +137,14 @@ public final class RouteGateway {
                 return answer;
             }
             String detail = SafeText.of(answer.path("detail").asString("it gave no reason"));
-            throw answer.path("retry").asString("").equals("corrected")
-                    ? new TradeException(Reason.NO_ROUTE, "the route's gateway at " + url + " declines: " + detail)
-                    : unavailable(detail);
+            if (!answer.path("retry").asString("").equals("corrected")) {
+                throw unavailable(detail);
+            }
+            String declines = "the route's gateway at " + url + " declines: " + detail;
+            // Only 422 is about the payments. Any other status is about this folder's token or address for the owner.
+            throw response.statusCode() == 422
+                    ? new TradeException(Reason.NO_ROUTE, declines)
+                    : TradeException.lacking(Reason.NO_ROUTE, declines);
         } catch (JacksonException _) {
             throw unavailable("its answer is not a gateway's");
         } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException e) {

@@ -37,11 +37,27 @@ public final class TradeException extends RuntimeException {
     }
 
     private final Reason reason;
+    private final boolean local;
 
     public TradeException(Reason reason, String problem) {
+        this(reason, problem, false);
+    }
+
+    private TradeException(Reason reason, String problem, boolean local) {
         // There is no stack trace, because one input file can raise a hundred thousand of these.
         super(problem, null, false, false);
         this.reason = reason;
+        this.local = local;
+    }
+
+    /** Says that this folder lacks something, which another folder of the same member may have. */
+    public static TradeException lacking(Reason reason, String problem) {
+        return new TradeException(reason, problem, true);
+    }
+
+    /** Whether the problem is this folder's alone, so that nothing may be refused for good because of it. */
+    public boolean isLocal() {
+        return local;
     }
 
     public Reason reason() {

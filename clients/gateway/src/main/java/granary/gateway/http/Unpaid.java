@@ -1,0 +1,53 @@
+package granary.gateway.http;
+
+import granary.client.answer.Answer;
+import granary.protocol.keys.log.KeyUse;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * The ledger's proof that a request has paid nothing, and that no try of it which is on its way will. Any try may be a
+ * retry, so without such a proof {@link #adviceFor} never lets a payer hear {@code corrected} or {@code new-key}.
+ */
+public final class Unpaid {
+    private static final Unpaid PROOF = new Unpaid();
+
+    /** These routes take a body, but send nothing to the ledger. */
+    private static final Pattern NEVER_SENDS = Pattern.compile("/v1/(drafts|routes)(/.*)?");
+
+    private Unpaid() {}
+
+    /** A note has used the payment key, so no transaction can. */
+    public static Unpaid by(KeyUse note) {
+        if (!note.note()) {
+            throw new IllegalArgumentException("a transaction has used the key");
+        }
+        return PROOF;
+    }
+
+    public static Unpaid by(Answer.Expired expired) {
+        return PROOF;
+    }
+
+    /** Only a refusal that has used up its id shows that no other transaction has run under that id, or ever will. */
+    public static Optional<Unpaid> by(Answer.Refused refused) {
+        return Optional.of(PROOF).filter(_ -> refused.outcome().usesId());
+    }
+
+    /**
+     * Returns the problem as a request with that method and path may be told it. If this gateway lacks a key or a route,
+     * the same request may yet be paid. Any other problem keeps its code, since sending it unchanged will not help.
+     */
+    static ProblemException adviceFor(String method, String path, ProblemException problem) {
+        boolean mayPay = !List.of("GET", "HEAD", "OPTIONS").contains(method)
+                && !NEVER_SENDS.matcher(path).matches();
+        // A request with no valid key has no name under which anything could have been paid.
+        if (!mayPay || !problem.retry().saysUnpaid() || problem.isProven() || problem.is(Problem.BAD_IDEMPOTENCY_KEY)) {
+            return problem;
+        }
+        return problem.is(Problem.MISSING_SIGNER) || problem.is(Problem.NO_ROUTE)
+                ? Problem.SIGNER_UNAVAILABLE.because(String.valueOf(problem.getMessage()))
+                : problem.advising(RetryAdvice.LOOK_UP);
+    }
+}

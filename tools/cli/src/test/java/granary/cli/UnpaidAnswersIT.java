@@ -1,0 +1,150 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.genesis.NodeId;
+import granary.protocol.transaction.TransactionId;
+import granary.testkit.Slow;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** No answer says that nothing was paid unless the ledger proves it of the key. Each test has accounts of its own. */
+@Slow
+class UnpaidAnswersIT extends GatewayFixture {
+    /** B2032. */
+    @Test
+    void noSpoiltRepeatOfASettledPaymentSaysThatNothingWasPaid() {
+        String order = transfer(10, 11, "5");
+        Map<String, String> bodies = Map.of(
+                TRANSFERS,
+                order,
+                BULK,
+                bulk(2, _ -> order),
+                "/v1/operations",
+                "{'operations': [%s]}".formatted(order.replace("{", "{'type': 'transfer', 'asset': 'UNIT@0', ")));
+        try (var stranger = new GatewayCaller(process.url().orElseThrow().toString(), "mistyped");
+                GatewayCaller reader = callerWith("reader");
+                GatewayCaller narrow = callerWith("narrow --may sign --accounts 12")) {
+            bodies.forEach((path, body) -> {
+                gateway.signed(path, path, body).join().ok();
+
+                assertThat(Stream.of(
+                                        stranger.signed(path, path, body),
+                                        reader.signed(path, path, body),
+                                        narrow.signed(path, path, body),
+                                        gateway.signed(path + "?wiat=5", path, body),
+                                        gateway.signed(path, path, body.substring(1)),
+                                        gateway.signed(path, path, body.replace("amount", "amuont")),
+                                        gateway.signed(path, path, body.replace("'5'", "'5.0'")))
+                                .map(reply -> retryIn(reply.join())))
+                        .as(path)
+                        .containsOnly("look-up");
+            });
+        }
+        assertThat(gateway.balance(11)).isEqualTo("1000020");
+    }
+
+    @Test
+    void aMistakeUnderAnUnusedKeyIsToBeCorrected() {
+        String order = transfer(14, 15, "5");
+        try (GatewayCaller low = callerWith("small --may sign --ceiling UNIT@0=4")) {
+            assertThat(retryIn(low.signed(TRANSFERS, "typo", order).join())).isEqualTo("corrected");
+            assertThat(retryIn(low.signed(TRANSFERS, "typo", "{").join())).isEqualTo("corrected");
+            low.signed(TRANSFERS, "typo", transfer(14, 15, "4")).join().ok();
+        }
+    }
+
+    /** B2032. */
+    @Test
+    void aBulkThatHasBegunIsNeverToBeCorrected() throws IOException {
+        String orders = bulk(3, _ -> transfer(20, 21, "5"));
+        openWithoutPaying("begun", orders);
+
+        try (GatewayCaller low = callerWith("low --may sign --ceiling UNIT@0=7")) {
+            assertThat(retryIn(low.signed(BULK, "begun", orders).join())).isEqualTo("look-up");
+        }
+        Path routes = Files.writeString(network.dir().resolve("routes.json"), "[{");
+        try {
+            assertThat(retryIn(gateway.signed(BULK, "begun", orders).join())).isEqualTo("same");
+        } finally {
+            Files.delete(routes);
+        }
+        assertThat(gateway.signed(BULK, "begun", orders)
+                        .join()
+                        .ok()
+                        .get("settled")
+                        .intValue())
+                .isEqualTo(3);
+    }
+
+    /** B2033. To a gateway with a slow clock, the id of a request that has paid looks as this one does. */
+    @Test
+    void aKeyIsLookedUpBeforeAnyClockJudgesItsRequest() {
+        var ahead = TransactionId.at(System.currentTimeMillis() + 3_600_000, new SplittableRandom(1));
+        String order = transfer(24, 25, "5").replace("}", ", 'id': '" + ahead + "'}");
+        assertThat(retryIn(gateway.signed(TRANSFERS, "ahead", order).join())).isEqualTo("corrected");
+
+        gateway.delete("/v1/keys/ahead").ok();
+
+        gateway.signed(TRANSFERS, "ahead", order).join().problem("cancelled");
+    }
+
+    /** B2034. A try that was held up on its way looks the same as one that was sent after the answer. */
+    @Test
+    void aTryThatArrivesAfterItsCopyWasCalledAMistakePaysOnlyIfItsCallerSendsItAgain() {
+        long payer = gateway.get("/v1/members/9").ok().get("next_account").longValue();
+        String order = transfer(payer, 31, "1");
+        gateway.signed(TRANSFERS, "late", order).join().problem("unknown-account");
+        gateway.signed(TRANSFERS, transfer(30, open("UNIT@0", 9), "5")).ok();
+
+        gateway.signed(TRANSFERS, "late", order).join().problem("unanswered");
+        assertThat(gateway.balance(31)).isEqualTo("1000000");
+
+        gateway.signed(TRANSFERS, "late", order).join().ok();
+    }
+
+    /** B2034. */
+    @Test
+    void noNumberOfAbandonedTriesPaysAfterAMistake() throws IOException {
+        long payer = gateway.get("/v1/members/8").ok().get("next_account").longValue();
+        String order = transfer(payer, 35, "1").replace('\'', '"');
+        gateway.signed(TRANSFERS, "abandoned", order).join().problem("unknown-account");
+        gateway.signed(TRANSFERS, transfer(34, open("UNIT@0", 8), "5")).ok();
+        URI url = process.url().orElseThrow();
+        String request = ("POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: abandoned\r\n"
+                        + "Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s")
+                .formatted(
+                        Files.readString(network.dir().resolve("gateway/token")).strip(), order.length(), order);
+        List<NodeId> executors = network.genesis().execution().nodes();
+
+        for (int tries = 0; tries < 3; tries++) {
+            try (var socket = new Socket(url.getHost(), url.getPort())) {
+                // The gateway cannot read the payer's keys until the caller has gone.
+                network.pause(executors);
+                try {
+                    socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+                    socket.shutdownOutput();
+                } finally {
+                    network.resume(executors);
+                }
+                assertThat(socket.getInputStream())
+                        .asString(StandardCharsets.UTF_8)
+                        .startsWith("HTTP/1.1 503");
+            }
+        }
+        assertThat(gateway.balance(35)).isEqualTo("1000000");
+    }
+
+    private static String retryIn(GatewayCaller.Reply reply) {
+        return reply.json().path("retry").asString(reply.text());
+    }
+}
