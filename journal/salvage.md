@@ -17,6 +17,7 @@ so the node still counts its disk as lost: an orderer takes its fence, and a hol
 - A block may be of a branch that was given up. It waits under its height and digest until the block above a gap names it. Leftovers go when their volume is filed.
 - Salvaged blocks need not be served. Every node fills downwards, so the one whose hole is lowest can supply the others, who then pass it and supply it.
 - The folder is `unsalvaged-0` until it is empty. Each file moves to `damaged-*` once it has been read, and only those folders are deleted for room. So the disk needs room for one file.
+- A `damaged-*` folder without the file `SALVAGED` is an earlier release's, and is salvaged into the present database.
 
 | Option | Why not |
 |---|---|
@@ -38,7 +39,7 @@ In a second run all four orderers had one bad sector each, at different heights.
 
 - The node is halted while it salvages. For a year of unconverted history that would be hours.
 - What shares a checksum with the bad sector is lost to this node: one or two large values, 4 KiB of a table, or the rest of a 32 KiB block of a log and of the write that crosses its end.
-  A sector in a table's own index or footer costs the small rows that it leads to, up to all of that file's.
-- A read that fails with an error is tried again every second, as in a sound database. A device that keeps failing needs an operator to copy what it can.
+  Behind a damaged index or footer, a table is read from its start up to any second damage, and its finalizations are lost.
+- A sector that [cannot be read](bugs/B2066-a-sector-that-cannot-be-read.md) is waited for, and then counts as zeros.
 - Evidence is not salvaged. Other nodes that saw the misbehaviour keep theirs.
 - If more than f orderers are damaged together, their blocks survive, but none can take a fence, and the members must [recover](../docs/recovery.md).

@@ -14,7 +14,7 @@ Anything that is not this ledger's own idea should come from [a library](../docs
 | UUIDv7 | `TransactionId` | Its time and random bits must come from the ports | Golden vectors |
 | Noticing that a store has lost a write | `runtime.disk` | RocksDB takes a log or a list of files that ends early for a crash, and goes on without the rest ([journal](bugs/B4-hole-in-the-store.md)) | `DamageSweepTest`, `PowerCutTest` |
 | Cutting a stream into frames | `FrameReader` | A frame's bytes count against its sender's memory limit as they arrive | Fuzzing |
-| Reading the logs and blob files of a damaged database | `SoundRows` | The Java library of RocksDB reads them only through a database that opens ([journal](salvage.md)) | `DatabaseSalvageTest`, on files that RocksDB wrote |
+| Reading the logs, blob files and unindexed tables of a damaged database | `SoundRows`, `UnindexedRows` | The Java library of RocksDB reads them only through a database that opens ([journal](salvage.md)) | `DatabaseSalvageTest`, on files that RocksDB wrote |
 | Counters and histograms in memory | `runtime.monitor` | A registry would take most of a storage node's spare memory ([journal](metrics.md)) | `promtool`, on every page |
 | Writing and checking statements as CSV | `client.file` | The client keeps its dependencies few, and each cell is also made safe for spreadsheets | Golden vectors, shared with TypeScript |
 | Writing `camt.053` | `Camt053` | JAXB took 90 µs an entry, half of a long statement's time ([journal](ways-in.md)) | Prowide's schema, in `BankFilesIT` |

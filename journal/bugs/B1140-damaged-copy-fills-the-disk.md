@@ -18,4 +18,4 @@ On a nearly full disk, the operator may find no copy to inspect.
 
 ## Tests
 
-`HistoryFolderTest.aDamagedDatabaseIsKeptUntilItsRoomIsNeeded`, `PacksTest` and `PacksIT`.
+`HistoryFolderTest.aSalvagedDatabaseIsKeptUntilAWriteNeedsItsRoom`, `PacksTest` and `PacksIT`.

@@ -6,6 +6,7 @@ Found on real processes. 0.2.0 has the same fault for all its data, but conversi
 
 In a stopped 4/4/4 ledger of 0.2.0, one sector was zeroed at a different place on each of three holders. Within 15 s of the upgrade all three had set their databases aside. Only one holder then had the first
 volume, and two are needed. Its other pieces were left in `damaged-first`, which no node read again. Two orderers with one bad sector each lost their databases 6 s apart.
+Independent testing, by a model, then showed it on a ledger with no closed volume: the open volume of any ledger was lost in the same way.
 
 ## Cause
 

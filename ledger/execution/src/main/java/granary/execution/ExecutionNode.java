@@ -294,6 +294,7 @@ public final class ExecutionNode implements NodeMachine {
             }
             LedgerHead head = restored.ledger().head();
             replica = new Replica(replicaContext, identity, restored);
+            history.checkpoints().onLedgerLoaded(head.height());
             earlyWatches.handTo(replica.clients());
             if (head.height() > 0) {
                 attestor.attest(

@@ -86,23 +86,25 @@ final class ExecutorHistory {
         closed.start();
     }
 
-    /** Checkpoints are fetched last, since nothing waits for them. */
+    /** Checkpoints are fetched last, since no client waits for them. */
     void tick(@Nullable Replica replica) {
 
         long lackedByLog = chain.closedLog().missingBlocks();
         status.update(lackedByLog, archive.gaps().blocks(), index.held().missing());
-        if (replica != null
-                && replica.isAtTip()
-                && lackedByLog + archive.gaps().blocks() + index.held().missing() == 0) {
+        if (replica != null && replica.isAtTip() && lackedByLog + archive.gaps().blocks() == 0) {
             checkpoints().search(replica.height());
         }
     }
 
     boolean isIntact() {
-        return status.isIntact();
+        return status.isIntact() && checkpoints().isIntact();
     }
 
     NodeStatus amend(NodeStatus own) {
-        return status.amend(own);
+        NodeStatus amended = status.amend(own);
+        return amended.state() == NodeStatus.State.READY && !checkpoints().isIntact()
+                ? new NodeStatus(
+                        NodeStatus.State.REFILLING, own.height(), "it is fetching the checkpoint files that it lacks")
+                : amended;
     }
 }

@@ -13,6 +13,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.salvage.SalvageRule;
 import granary.runtime.disk.BlockingStore;
 import granary.runtime.disk.DataFolder;
@@ -80,6 +81,7 @@ public final class NodeHost implements AutoCloseable {
     private volatile @Nullable GroupCommitDisk disk;
     private @Nullable OperatorHttpServer operatorPort;
     private @Nullable DatabaseSalvage salvage;
+    private @Nullable String lastFailure;
     private boolean damaged;
     private boolean closed;
 
@@ -215,6 +217,10 @@ public final class NodeHost implements AutoCloseable {
                 folder.setAside();
                 damaged = false;
             }
+            if (lastFailure != null) {
+                folder.requireReadableAfter(lastFailure);
+                lastFailure = null;
+            }
             DatabaseSalvage begun = folder.salvage(new SalvageRule(identity));
             salvage = begun;
             if (begun != null) {
@@ -321,12 +327,17 @@ public final class NodeHost implements AutoCloseable {
             }
             case DiskFailedException _ -> {
                 String reason = "it signs nothing until its disk works again: " + cause.getMessage();
+                lastFailure = String.valueOf(cause.getMessage());
                 metrics.count("disk.failures", 1);
                 log.warn(
                         "disk",
                         () -> identity.self() + " is halted; " + reason
                                 + ". Free space or mend the disk, and it resumes by itself");
                 haltAndRetry(reason);
+            }
+            case LostRowsException _ -> {
+                LOG.error("a reader did not expect a lost file, so the node starts over. Report this as a bug", cause);
+                haltAndRetry("it starts over, since " + cause.getMessage());
             }
             default -> {
                 loop.execute(() -> dispatcher.halt("it failed: " + cause));

@@ -14,6 +14,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
+import granary.protocol.genesis.Volumes;
 import granary.protocol.limit.FairScheduler;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.port.Disk;
@@ -243,10 +244,27 @@ public final class Archive {
     void reopen(long first, HistoryFrontier through) {
         var peaks = new Writes();
         StoredBlocks.putPeaks(peaks, through);
-        disk.write(peaks, () -> {
-            gaps = gaps.with(new ArchiveGap(first - 1, through.size() + 1));
-            disk.write(new Writes().put(ArchiveTable.GAP.key(), gaps.encode()), () -> {});
+        disk.write(peaks, () -> open(new ArchiveGap(first - 1, through.size() + 1)));
+    }
+
+    /**
+     * Returns the history through the highest gap's last block, against which its blocks are checked. If that lay in a lost file, the gap
+     * first grows to the end of its volume, whose history stays in the database.
+     */
+    public HistoryFrontier historyOverGap() {
+        long top = gap().heldFrom() - 1;
+        return LostRowsException.unlessLost(() -> blocks.frontier(top)).orElseGet(() -> {
+            Volumes volumes = epoch.genesis().volumes();
+            long last = volumes.lastHeight(volumes.of(top));
+            HistoryFrontier history = LostRowsException.indispensable(() -> blocks.frontier(last));
+            open(new ArchiveGap(gap().heldThrough(), last + 1));
+            return history;
         });
+    }
+
+    private void open(ArchiveGap gap) {
+        gaps = gaps.with(gap);
+        disk.write(new Writes().put(ArchiveTable.GAP.key(), gaps.encode()), () -> {});
     }
 
     /** Deletes earlier attempts at a snapshot, and returns the gap that this one leaves before any of it is filled. */

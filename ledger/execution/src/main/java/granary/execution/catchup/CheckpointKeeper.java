@@ -6,6 +6,7 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.LedgerHead;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Disk;
@@ -14,6 +15,7 @@ import granary.protocol.port.Writes;
 import granary.protocol.rows.DamagedFiles;
 import granary.protocol.rows.FileCatalogue;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a checkpoint file for the last block of every 128th volume, and for every opening block. It writes one as the block
  * runs. One that it has missed or that is damaged comes from the peers, once more than f of them name the same head.
+ * The executor is not ready while it lacks one that the peers may have, or disks that are replaced in turn would lose them all.
  */
 public final class CheckpointKeeper {
     /** The volumes between two checkpoint files. */
@@ -52,6 +55,13 @@ public final class CheckpointKeeper {
     private final ChunkFetcher fetcher;
     private final NavigableSet<Long> filed = new TreeSet<>();
     private final Set<Long> triedRepairs = new TreeSet<>();
+
+    /** The checkpoints that this node lacks, and of which too many peers have said the same. */
+    private final Set<Long> unobtainable = new TreeSet<>();
+
+    /** The checkpoints whose blocks this node will not run again, and that it has yet to get or to find unobtainable. */
+    private final NavigableSet<Long> missed = new TreeSet<>();
+
     private Epoch epoch;
     private @Nullable CheckpointBuild writing;
     private @Nullable CheckpointBuild fetching;
@@ -83,10 +93,27 @@ public final class CheckpointKeeper {
         }
     }
 
+    /** Whether the node has every checkpoint that it can get, but for one that it is writing. */
+    public boolean isIntact() {
+        return missed.isEmpty() && unobtainable.containsAll(damaged.numbersOf(CheckpointFile.KIND));
+    }
+
+    /** A ledger goes on from this height, after a start or a snapshot. */
+    public void onLedgerLoaded(long ledgerHeight) {
+        for (long height = dueBelow(ledgerHeight + 1); height > 0; height = dueBelow(height)) {
+            if (!filed.contains(height) && !unobtainable.contains(height)) {
+                missed.add(height);
+            }
+        }
+    }
+
     /** The server is that of the ledger which has just run this block. */
     public void ran(LedgerHead head, StateSyncServer server) {
         long height = head.height();
-        if ((height % periodBlocks() == 0 || head.header().isOpening()) && writing == null && !isSound(height)) {
+        boolean isDue = (height % periodBlocks() == 0 || head.header().isOpening()) && !isSound(height);
+        if (isDue && writing != null) {
+            missed.add(height);
+        } else if (isDue) {
             writing = new CheckpointBuild(
                     host,
                     disk.files(),
@@ -114,21 +141,23 @@ public final class CheckpointKeeper {
         if (writing != null || fetching != null || surveying) {
             return;
         }
-        for (long height : damaged.numbersOf(CheckpointFile.KIND)) {
+        var urgent = new TreeSet<>(missed);
+        urgent.addAll(damaged.numbersOf(CheckpointFile.KIND));
+        for (long height : urgent) {
             if (triedRepairs.add(height)) {
                 survey(height);
                 return;
             }
         }
-        if (host.clock().steadyMillis() < restUntilMillis) {
+        if (!isIntact()) {
+            triedRepairs.retainAll(unobtainable);
+        }
+        if (!isIntact() || host.clock().steadyMillis() < restUntilMillis) {
             return;
         }
         searchedFrom = Math.min(searchedFrom, ledgerHeight + 1);
         do {
-            long below = searchedFrom - 1;
-            searchedFrom = Math.max(
-                    below - below % periodBlocks(),
-                    epoch.ofHeight(below).start().height());
+            searchedFrom = dueBelow(searchedFrom);
         } while (searchedFrom > 0 && filed.contains(searchedFrom));
         if (searchedFrom > 0) {
             survey(searchedFrom);
@@ -160,6 +189,13 @@ public final class CheckpointKeeper {
         }
     }
 
+    /** Returns the highest lower height that has a checkpoint, or zero. */
+    private long dueBelow(long height) {
+        long below = height - 1;
+        return Math.max(
+                below - below % periodBlocks(), epoch.ofHeight(below).start().height());
+    }
+
     private long periodBlocks() {
         return (long) PERIOD_VOLUMES * epoch.genesis().volumes().blocks();
     }
@@ -182,28 +218,59 @@ public final class CheckpointKeeper {
     /** The head of a file that this node has listed needs nobody's word. */
     private void survey(long height) {
         surveying = true;
-        Clock.Timer timeout = host.clock().after(SURVEY_MILLIS, () -> {
+        var named = new ArrayList<LedgerHead>();
+        var lacking = new BitSet();
+        int faults = epoch.execution().faults();
+        int honestPeers = epoch.execution().size() - 1 - faults;
+        Runnable giveUp = () -> {
+            // Silence shows nothing, unless it may all be that of faulty peers.
+            if (lacking.cardinality() + named.size() >= honestPeers) {
+                onUnobtainable(height);
+            }
             surveying = false;
             failures++;
             fetcher.reset();
-        });
+        };
+        Clock.Timer timeout = host.clock().after(SURVEY_MILLIS, giveUp);
         Consumer<LedgerHead> vouched = fetcher.takeUnlessReset(head -> {
             surveying = false;
             timeout.cancel();
             fetcher.reset();
             fetch(head);
         });
-        var named = new ArrayList<LedgerHead>();
-        int faults = epoch.execution().faults();
-        fetcher.survey(new ChunkQuery.FilePart(height, 0), CheckpointFile::decodeHead, head -> {
-            named.add(head);
-            if (head.height() == height && Collections.frequency(named, head) > faults) {
-                vouched.accept(head);
+
+        Consumer<NodeId> refused = peer -> {
+            lacking.set(peer.index());
+            if (lacking.cardinality() >= honestPeers) {
+                timeout.cancel();
+                giveUp.run();
             }
-        });
+        };
+
+        Runnable ask = () -> fetcher.survey(
+                new ChunkQuery.FilePart(height, 0),
+                CheckpointFile::decodeHead,
+                head -> {
+                    named.add(head);
+                    if (head.height() == height && Collections.frequency(named, head) > faults) {
+                        vouched.accept(head);
+                    }
+                },
+                refused);
         if (filed.contains(height)) {
-            readOlder(height, 0, CheckpointFile::decodeHead, own -> own.ifPresent(vouched));
+            readOlder(
+                    height,
+                    0,
+                    CheckpointFile::decodeHead,
+                    fetcher.takeUnlessReset(own -> own.ifPresentOrElse(vouched, ask)));
+        } else {
+            ask.run();
         }
+    }
+
+    private void onUnobtainable(long height) {
+        unobtainable.add(height);
+        missed.remove(height);
     }
 
     private void fetch(LedgerHead head) {
@@ -217,6 +284,10 @@ public final class CheckpointKeeper {
         fetching = new CheckpointBuild(host, disk.files(), epoch, head, source, published -> {
             fetching = null;
             failures += published ? 0 : 1;
+            if (!published && filed.contains(height)) {
+                // No peer has vouched for this one, and none has supplied its damaged part.
+                onUnobtainable(height);
+            }
             fetcher.reset();
             onEnded(height, published, "checkpoint_files.fetched");
         });
@@ -244,6 +315,8 @@ public final class CheckpointKeeper {
         if (published) {
             filed.add(height);
             triedRepairs.remove(height);
+            missed.remove(height);
+            unobtainable.remove(height);
             disk.write(
                     damaged.onFiled(CheckpointFile.nameAt(height), new Writes()),
                     () -> host.monitor().count(metric, 1));

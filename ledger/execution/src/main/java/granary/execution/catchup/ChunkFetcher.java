@@ -96,7 +96,14 @@ final class ChunkFetcher {
 
     /** Asks every peer, until the next reset, and passes on one answer of each that passes the check. */
     <T> void survey(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
-        new Job(wanted, true, check.andThen(checked -> () -> done.accept(checked))).open.start();
+        survey(wanted, check, done, _ -> {});
+    }
+
+    /** Also tells of each peer that says that it lacks what is wanted, perhaps several times. */
+    <T> void survey(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done, Consumer<NodeId> refused) {
+        var job = new Job(wanted, true, check.andThen(checked -> () -> done.accept(checked)));
+        job.refused = refused;
+        job.open.start();
     }
 
     /** Cancels every fetch and survey, so that none of their callbacks will run. */
@@ -158,7 +165,11 @@ final class ChunkFetcher {
         }
         switch (answer) {
             case ChunkBusy busy -> open.busy(sender, busy.waitMillis());
-            case Chunk chunk when chunk.parts() == 0 -> open.refused(sender);
+            case Chunk chunk
+            when chunk.parts() == 0 -> {
+                open.refused(sender);
+                request.job.refused.accept(sender);
+            }
             case Chunk _ ->
                 host.workers()
                         .runInBackground(() -> check(request), takeUnlessReset(accept -> onChecked(request, accept)));
@@ -223,6 +234,7 @@ final class ChunkFetcher {
 
         private final int turn = nextTurn++;
         private final OpenRequest open = requester.open(this);
+        private Consumer<NodeId> refused = _ -> {};
         private boolean settled;
 
         Job(ChunkQuery wanted, boolean ofAll, Function<byte[], Runnable> check) {

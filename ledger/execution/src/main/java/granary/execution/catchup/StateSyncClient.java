@@ -10,7 +10,6 @@ import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.ChunkAnswer;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.rows.LostRowsException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -250,8 +249,7 @@ public final class StateSyncClient {
         } else if (!archive.gap().isClosed() && (isNearTip() || listener.isAtTip()) && !listener.awaitsFiling()) {
             // A node that only just keeps pace may never come nearer, and it counts as faulty until the gap is filled.
             enter(new Refilling());
-            refill(LostRowsException.indispensable(
-                    () -> archive.blocks().frontier(archive.gap().heldFrom() - 1)));
+            refill(archive.historyOverGap());
         } else if (index.held().missing() > 0 && isNearTip() && !listener.awaitsFiling()) {
             long through = Math.min(listener.height(), index.held().top());
             enter(new FillingIndex());

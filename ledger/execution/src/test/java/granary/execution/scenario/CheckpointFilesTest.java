@@ -21,6 +21,7 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testkit.Slow;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,21 @@ class CheckpointFilesTest {
         loseEverywhere(PERIOD + 7, aged.earlyHeight);
         assertThat(node.monitor().metric("index.replayed_blocks")).isEqualTo(5 + 7 + aged.earlyHeight);
         assertThat(node.monitor().metric("checkpoint_files.replayed_from")).isEqualTo(2);
+    }
+
+    /** Each executor is wiped as soon as the one before says that it is ready. */
+    @Test
+    void checkpointsOutliveTheReplacementOfEveryDiskInTurn() {
+        aged.world.runFor(70_000);
+        List<Name> written = AgedLayer.listed(node, "checkpoints");
+
+        for (SimNode executor : layer.executors()) {
+            executor.wipe();
+            aged.world.runUntil(executor::isReady);
+
+            assertThat(executor.disk().files().durable().keySet()).containsAll(written);
+        }
+        assertThat(written).hasSize(2);
     }
 
     private void loseEverywhere(long... heights) {

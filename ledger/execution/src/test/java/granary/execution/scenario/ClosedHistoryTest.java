@@ -2,14 +2,23 @@ package granary.execution.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.execution.chain.ClosedLog;
+import granary.execution.chain.LogTable;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.chain.Block;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.StorageMessage;
+import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import granary.protocol.rows.RowLayout;
+import granary.protocol.rows.TieredDisk;
 import granary.protocol.salvage.SalvagedBlocks;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimFiles;
@@ -328,5 +337,78 @@ class ClosedHistoryTest {
         aged.world.runUntil(() -> !aged.node.disk().hasRot(), 130_000);
         aged.world.runUntil(aged.node::isUp);
         aged.assertHoldsEverything(aged.node);
+    }
+
+    /** B2061. No peer has the attestations. */
+    @ParameterizedTest
+    @ValueSource(strings = {"attestations", "chain", "results"})
+    void aFileThatCannotBeOpenedIsKept(String kind) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        Name file = aged.awaitFile(kind);
+        SimFiles files = aged.node.disk().files();
+        SimFiles.Contents before = files.durable().get(file);
+
+        // A crash that lost the listing would leave the rows in the database, and the file needless.
+        aged.node.disk().writeBack();
+        files.setAvailable(file, false);
+        aged.node.restart();
+        aged.world.runFor(30_000);
+
+        assertThat(files.durable().get(file)).isSameAs(before);
+        assertThat(aged.node.isReady()).isEqualTo(kind.equals("attestations"));
+        files.setAvailable(file, true);
+        aged.assertHoldsEverything(aged.node);
+        assertThat(files.durable()).containsEntry(file, before);
+    }
+
+    /** B2062. */
+    @ParameterizedTest
+    @ValueSource(strings = {"chain", "results"})
+    void anExecutorReadsItsFilesBeforeItSaysThatItIsReady(String kind) {
+        var aged = new AgedLayer(1, 3);
+        aged.world.runFor(60_000);
+        aged.node.crash();
+        aged.node.disk().files().rot(new Name(kind, 100), 0);
+
+        aged.node.start();
+        aged.world.runUntil(aged.node::isReady);
+
+        assertThat(aged.node.disk().files().hasRot()).isFalse();
+    }
+
+    /** B2063. The replay is in the middle of the volume, and takes the upper part of its gap. */
+    @Test
+    void aFileOfResultsThatIsLostUnderAReplayIsRepaired() {
+        var aged = new AgedLayer(64, 3);
+        Name results = aged.awaitFile("results");
+        Name entries = aged.awaitFile("entries");
+        SimNetwork.Rule alone = aged.layer.partLedgers(
+                List.of(aged.node), aged.layer.executors().subList(1, 4));
+        SimNetwork.Rule noBatches = withholdBatchesOf(aged, 20);
+        aged.node.disk().files().remove(entries);
+        aged.awaitMetric(aged.node, "index.replayed_blocks", 19);
+
+        aged.node.disk().files().remove(results);
+        aged.world.runFor(5000);
+        noBatches.lift();
+        // A second replay must not fill the lower part before the restart.
+        var _ = withholdBatchesOf(aged, aged.earlyHeight);
+        aged.awaitMetric(aged.node, "index.replayed_blocks", 64);
+        aged.world.runFor(2000);
+        aged.node.restart();
+        alone.lift();
+
+        aged.assertHoldsEverything(aged.node);
+    }
+
+    private static SimNetwork.Rule withholdBatchesOf(AgedLayer aged, long height) {
+        Disk log = new TieredDisk(aged.node.disk().inspect()).with(ClosedLog.layout(aged.world.genesis()));
+        List<Hash> batches = LayoutReader.decode(log.get(LogTable.BLOCKS.key(height)), Block::read).batches().stream()
+                .map(BatchHeader::id)
+                .toList();
+        return aged.world
+                .links()
+                .drop(sent ->
+                        sent.message() instanceof StorageMessage.Pieces pieces && batches.contains(pieces.batch()));
     }
 }

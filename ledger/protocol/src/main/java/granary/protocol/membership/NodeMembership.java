@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's membership machine. It takes amendments, signs and gathers <i>ready</i>, makes the handover, and retires a leaver. */
 public final class NodeMembership extends MembershipMachine {
-    /** How often a node looks whether it is ready, complete or retired, while a change is under way. */
+    /** How often a node looks whether it is ready, complete or retired, from the first change of epoch on. */
     private static final long REVIEW_MILLIS = 100;
 
     /** How often it looks on a crowded machine, where looking took an eighth of a holder's main thread. */
@@ -111,8 +111,9 @@ public final class NodeMembership extends MembershipMachine {
         return identity;
     }
 
+    /** A leaver is retired only for as long as enough of its successors say that they are complete. */
     public Role role() {
-        return relieved ? Role.RETIRED : identity.role();
+        return relieved && successorsAreComplete() ? Role.RETIRED : identity.role();
     }
 
     public NodeStatus status() {
@@ -240,9 +241,10 @@ public final class NodeMembership extends MembershipMachine {
     }
 
     private void review() {
-        boolean owesCompletion = identity.isSeated() && epoch().number() > Epoch.FIRST_EPOCH && !complete;
-        complete |= owesCompletion && layer.isComplete();
-        relieved |= role() == Role.LEAVER && successorsAreComplete();
+        boolean reportsCompletion = identity.isSeated() && epoch().number() > Epoch.FIRST_EPOCH;
+        boolean hasLeft = identity.role() == Role.LEAVER;
+        complete = reportsCompletion && layer.isComplete();
+        relieved = hasLeft && successorsAreComplete();
         reviewReadiness();
         publish();
         boolean isEnactable = identity.self().layer() == Layer.ORDERING
@@ -252,9 +254,7 @@ public final class NodeMembership extends MembershipMachine {
         }
         wasEnactable = isEnactable;
         if (!reviewDue
-                && (owesCompletion
-                        || role() == Role.LEAVER
-                        || directory().amendment().isPresent())) {
+                && (reportsCompletion || hasLeft || directory().amendment().isPresent())) {
             reviewDue = true;
             host.clock().after(host.workers().isCrowded() ? CROWDED_REVIEW_MILLIS : REVIEW_MILLIS, () -> {
                 reviewDue = false;

@@ -36,11 +36,45 @@ public interface ImmutableFiles {
 
     /** One version of a file, which stays readable if the file is replaced or deleted. Only one task uses it at a time. */
     interface Reader extends AutoCloseable {
+        /** A file that is there, or may be, and cannot be opened just now. */
+        Reader UNAVAILABLE = new Reader() {
+            @Override
+            public long length() {
+                return 1;
+            }
+
+            @Override
+            public byte @Nullable [] read(long offset, int length) {
+                return null;
+            }
+
+            @Override
+            public boolean isAvailable() {
+                return false;
+            }
+
+            @Override
+            public void close() {}
+        };
+
         /** A file that has been cut short or added to has a wrong length, and its last bytes then read as damaged. */
         long length();
 
         /** Returns null if any of these bytes is damaged, or is not in the file. */
         byte @Nullable [] read(long offset, int length);
+
+        /**
+         * Is false if the file could not be opened, or if a read has failed that may yet succeed. The bytes then read as damaged, but may
+         * be sound, so the file must not be replaced.
+         */
+        default boolean isAvailable() {
+            return true;
+        }
+
+        /** When the file was last written, moved or restored, by the wall clock, if that is known. */
+        default long changedMillis() {
+            return Long.MIN_VALUE;
+        }
 
         @Override
         void close();
@@ -66,7 +100,7 @@ public interface ImmutableFiles {
         void discard();
     }
 
-    /** Returns null if the file is missing or cannot be opened. A file that is found will survive a loss of power. */
+    /** Returns null only if the file is known to be absent. A file that is found will survive a loss of power. */
     @Nullable
     Reader open(Name name);
 
@@ -81,6 +115,6 @@ public interface ImmutableFiles {
     /** The highest number of any file of this kind. */
     OptionalLong last(String kind);
 
-    /** Whether so many more bytes would still leave the {@link Disk} the room that it needs to go on. */
+    /** Whether so many more bytes would still leave the {@link Disk} the room that it needs to go on. Asking changes nothing. */
     boolean hasRoomFor(long bytes);
 }

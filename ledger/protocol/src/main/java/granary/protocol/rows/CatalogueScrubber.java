@@ -9,7 +9,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.UnreadableDataException;
-import granary.protocol.port.Writes;
+import granary.protocol.volume.StartCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the listed files that are missing or damaged. Their numbers have holes, so it goes by the {@link FileCatalogue}. It
- * looks for all of them when it starts, and then goes on looking, and reading every byte against its checksum.
+ * begins with a {@link StartCheck} of them all, and then goes on looking for them, and reading every byte against its checksum.
  */
 final class CatalogueScrubber {
     /** The pause between two slices of scrubbing files. */
@@ -70,6 +70,7 @@ final class CatalogueScrubber {
     private final Disk disk;
     private final DamagedFiles damaged;
     private final List<RowLayout> layouts;
+    private final StartCheck startCheck;
 
     // A slice's task has these fields to itself.
     private Place place = Place.START;
@@ -82,6 +83,7 @@ final class CatalogueScrubber {
         this.disk = disk;
         this.damaged = damaged;
         this.layouts = layouts;
+        startCheck = new StartCheck(disk, PLACE_KEY);
     }
 
     void start() {
@@ -100,8 +102,8 @@ final class CatalogueScrubber {
             if (findings.endedPass) {
                 host.monitor().count("file_scrub_passes", 1);
             }
-            if (!place.equals(before)) {
-                disk.write(new Writes().put(PLACE_KEY, place.encode()), () -> {});
+            if (findings.endedPass || !place.equals(before)) {
+                disk.write(startCheck.ranAt(host.clock().wallMillis()).put(PLACE_KEY, place.encode()), () -> {});
             }
             host.clock().after(fileCount < 0 ? 0 : SLICE_MILLIS, this::scrub);
         });
@@ -109,8 +111,33 @@ final class CatalogueScrubber {
 
     private Findings scrubSlice() {
         var lost = new ArrayList<Name>();
-        listMore(lost);
+        if (fileCount < 0) {
+            checkMore(lost);
+        } else {
+            listMore(lost);
+        }
         return new Findings(lost, fileCount > 0 && !readMore(lost));
+    }
+
+    private void checkMore(List<Name> lost) {
+        List<Name> names = FileCatalogue.FILED.after(disk, lastListed, NAMES_PER_SLICE);
+        for (Name name : names) {
+            startCheck.flawOf(name, file -> isOwn(name, file)).ifPresent(_ -> lost.add(name));
+            lastListed = name;
+            listed++;
+            if (startCheck.endsSlice()) {
+                return;
+            }
+        }
+        if (names.size() < NAMES_PER_SLICE) {
+            endListing();
+        }
+    }
+
+    private void endListing() {
+        lastListed = null;
+        fileCount = listed;
+        listed = 0;
     }
 
     private void listMore(List<Name> lost) {
@@ -128,10 +155,10 @@ final class CatalogueScrubber {
                             .forEach(lost::add);
                 });
         listed += names.size();
-        lastListed = names.size() < NAMES_PER_SLICE ? null : names.getLast();
-        if (lastListed == null) {
-            fileCount = listed;
-            listed = 0;
+        if (names.size() < NAMES_PER_SLICE) {
+            endListing();
+        } else {
+            lastListed = names.getLast();
         }
     }
 

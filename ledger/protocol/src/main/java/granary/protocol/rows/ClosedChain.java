@@ -181,7 +181,10 @@ public final class ClosedChain implements ClosedRows {
 
         @Override
         public Writes onFiled() {
-            return SalvagedBlocks.removalOf(disk, volumes.firstHeight(volume), volumes.lastHeight(volume));
+            // A salvage also finds blocks of volumes that were filed long before.
+            long last = volumes.lastHeight(volume);
+            return SalvagedBlocks.removalOf(
+                    disk, owner.holds(new Span(1, last)) ? 0 : volumes.firstHeight(volume), last);
         }
 
         private void verify(Block block, byte @Nullable [] finalization) {

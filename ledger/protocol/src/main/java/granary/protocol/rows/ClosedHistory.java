@@ -13,6 +13,9 @@ public final class ClosedHistory {
     /** How often a node that has nothing to file looks again. */
     private static final long IDLE_MILLIS = 1000;
 
+    /** How often it looks again with little room, since a refill goes on unchecked meanwhile. */
+    private static final long CRAMPED_IDLE_MILLIS = 250;
+
     /** A file that could not be finished is left alone for so many times as long as the attempt took. */
     private static final int REST_FACTOR = 10;
 
@@ -28,6 +31,7 @@ public final class ClosedHistory {
     private final DamagedFiles damaged;
     private final List<FilingQueue> queues;
     private boolean filedInRound;
+    private boolean filedInLastRound;
     private boolean hasBacklog;
     private boolean hasAmpleRoom = true;
 
@@ -74,13 +78,15 @@ public final class ClosedHistory {
 
     private void takeTurn(int turn) {
         if (turn == queues.size()) {
-            host.clock().after(filedInRound ? 0 : IDLE_MILLIS, () -> takeTurn(0));
-            if (filedInRound && hasBacklog) {
+            // One round without work may only mean that a search has reached its end, and begins again.
+            hasBacklog = filedInRound || filedInLastRound;
+            host.clock().after(hasBacklog ? 0 : hasAmpleRoom ? IDLE_MILLIS : CRAMPED_IDLE_MILLIS, () -> takeTurn(0));
+            if (filedInRound && filedInLastRound) {
                 host.workers()
                         .runInBackground(
                                 () -> disk.files().hasRoomFor(AMPLE_ROOM_BYTES), ample -> hasAmpleRoom = ample);
             }
-            hasBacklog = filedInRound;
+            filedInLastRound = filedInRound;
             filedInRound = false;
             return;
         }
@@ -143,6 +149,10 @@ public final class ClosedHistory {
                         job.name(),
                         job.problem());
             }
+            case UNAVAILABLE ->
+                host.monitor()
+                        .warn(
+                                "A file of closed history cannot be read just now, and is kept. Check its owner and its mode, and the disk");
             case NO_ROOM -> host.monitor().warn("The disk has no room for another file of closed history");
             case FILED, NOT_DUE, POSTPONED -> {}
         }

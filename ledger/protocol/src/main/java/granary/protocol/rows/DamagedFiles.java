@@ -27,7 +27,7 @@ public final class DamagedFiles {
         allListed = FileCatalogue.FILED.after(disk, null, 1).isEmpty();
     }
 
-    /** Whether every file that was missing at the start is among these. */
+    /** Whether every file that fails the check at the start is among these. */
     boolean areAllListed() {
         return allListed;
     }

@@ -39,6 +39,8 @@ final class FilingJob {
         DAMAGED,
         /** The rows have sound checksums, and are false. */
         WRONG,
+        /** The file that is there cannot be read just now, and may be sound. */
+        UNAVAILABLE,
         NO_ROOM,
         NOT_DUE,
         /** Another file must be repaired first, the draft was torn, or there was nothing to adopt. */
@@ -125,6 +127,8 @@ final class FilingJob {
     private void begin(boolean due) {
         if (!due) {
             end(Ending.NOT_DUE);
+        } else if (!open(disk.files().open(name)).isAvailable()) {
+            end(Ending.UNAVAILABLE);
         } else if (purpose == Purpose.REPAIR) {
             runCheck(kind.examination(name.number()), null, this::copy);
         } else {
@@ -186,8 +190,12 @@ final class FilingJob {
         step = () -> {
             if (!metered(copy, () -> copy.readBackMore(synced))) {
                 runCheck(kind.check(name.number()), synced, () -> {
-                    target.publish();
-                    end(Ending.FILED);
+                    if (areAllAvailable()) {
+                        target.publish();
+                        end(Ending.FILED);
+                    } else {
+                        end(Ending.UNAVAILABLE);
+                    }
                 });
             }
         };
@@ -205,9 +213,15 @@ final class FilingJob {
         return opened.getLast();
     }
 
+    private boolean areAllAvailable() {
+        return opened.stream().allMatch(RowFile::isAvailable);
+    }
+
     /** A file that cannot be adopted is written anew. */
     private void fail(Ending why) {
-        if (adopting) {
+        if (!areAllAvailable()) {
+            end(Ending.UNAVAILABLE);
+        } else if (adopting) {
             step = this::copy;
         } else {
             end(why);

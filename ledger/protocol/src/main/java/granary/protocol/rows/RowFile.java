@@ -57,6 +57,10 @@ public final class RowFile implements AutoCloseable {
         return found != null && Hash.at(found, 0).equals(label);
     }
 
+    boolean isAvailable() {
+        return file == null || file.isAvailable();
+    }
+
     /** Returns the frame whose range has this key. */
     public RowFrame frameAt(byte[] key) {
         if (latest == null || !latest.covers(key)) {

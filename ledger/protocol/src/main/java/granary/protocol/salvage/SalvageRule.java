@@ -4,6 +4,7 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Disk;
@@ -33,9 +34,11 @@ public final class SalvageRule {
     /** The rows whose keys begin alike. */
     public static final class Table {
         private final byte[] prefix;
+        private final boolean isProvenByHash;
         private final UnaryOperator<Disk.Entry> kept;
 
-        private Table(byte[] prefix, UnaryOperator<Disk.Entry> kept) {
+        private Table(byte[] prefix, boolean isProvenByHash, UnaryOperator<Disk.Entry> kept) {
+            this.isProvenByHash = isProvenByHash;
             this.prefix = prefix;
             this.kept = kept;
         }
@@ -63,7 +66,7 @@ public final class SalvageRule {
         self = identity.self();
         code = identity.verifier().batches().code();
         tables = switch (self.layer()) {
-            case STORAGE -> List.of(new Table(new byte[] {PIECES_TABLE}, this::ownPiece));
+            case STORAGE -> List.of(new Table(new byte[] {PIECES_TABLE}, true, this::ownPiece));
             case ORDERING -> chainTables(CHAIN_BLOCKS_TABLE, CHAIN_FINALIZATIONS_TABLE);
             case EXECUTION -> chainTables(LOG_BLOCKS_TABLE, LOG_FINALIZATIONS_TABLE);
         };
@@ -86,11 +89,20 @@ public final class SalvageRule {
         }
     }
 
+    /** Takes a row that may be damaged. */
+    public Optional<Disk.Entry> keepUnchecked(Disk.Entry row) {
+        return tables.stream()
+                        .anyMatch(table ->
+                                table.isProvenByHash && table.has(row.key().array()))
+                ? keep(row)
+                : Optional.empty();
+    }
+
     private static List<Table> chainTables(int blocks, int finalizations) {
         return List.of(
-                new Table(SalvagedBlocks.prefix(), UnaryOperator.identity()),
-                new Table(new byte[] {(byte) blocks}, SalvagedBlocks::ofBlock),
-                new Table(new byte[] {(byte) finalizations}, SalvagedBlocks::ofFinalization));
+                new Table(SalvagedBlocks.prefix(), false, UnaryOperator.identity()),
+                new Table(new byte[] {(byte) blocks}, true, SalvagedBlocks::ofBlock),
+                new Table(new byte[] {(byte) finalizations}, false, SalvagedBlocks::ofFinalization));
     }
 
     /** The damage may be that a file of another seat lies in the database. Several pieces prove a batch wrongly coded. */
@@ -98,6 +110,13 @@ public final class SalvageRule {
         var in = new LayoutReader(row.value().array());
         BatchHeader header = BatchHeader.read(in);
         List<Piece> pieces = in.each(in.u8(), Piece::read);
+        byte[] key = new LayoutWriter()
+                .u8(PIECES_TABLE)
+                .i64(header.expiryMillis())
+                .put(header.id())
+                .toArray();
+        MalformedException.require(
+                in.remaining() == 0 && Arrays.equals(key, row.key().array()), "the piece is of another batch");
         MalformedException.require(
                 pieces.size() > 1
                         || pieces.stream().anyMatch(piece -> piece.index() == code.pieceOf(self.index(), header.id())),

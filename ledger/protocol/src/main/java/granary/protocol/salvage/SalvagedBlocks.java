@@ -71,7 +71,7 @@ public final class SalvagedBlocks {
         return new Run(blocks.reversed(), finalizations, removal);
     }
 
-    /** Returns the deletion of whatever is left at these heights, whose true blocks the node must have in a file. */
+    /** Returns the deletion of whatever is left at these heights, whose true blocks the node must have. */
     public static Writes removalOf(Disk disk, long firstHeight, long lastHeight) {
         byte[] from = firstKeyAt(firstHeight);
         byte[] until = firstKeyAt(lastHeight + 1);

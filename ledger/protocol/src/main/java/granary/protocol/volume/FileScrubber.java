@@ -7,7 +7,6 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.UnreadableDataException;
-import granary.protocol.port.Writes;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +18,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
- * Finds the files of one kind that are missing or damaged. It lists them all when it starts, and then goes on listing them,
+ * Finds the files of one kind that are missing or damaged. It begins with a {@link StartCheck} of them all, and then goes on listing them,
  * and reading every byte against its checksum. It reads faster as the files grow in number, so that a pass never takes a month.
  */
 public final class FileScrubber {
@@ -91,6 +90,7 @@ public final class FileScrubber {
     private final byte[] cursorKey;
     private final String kind;
     private final Owner owner;
+    private final StartCheck startCheck;
     private final Set<Long> replacedDuringSlice = new TreeSet<>();
     private Cursor cursor = Cursor.START;
     private long nextToList;
@@ -115,15 +115,16 @@ public final class FileScrubber {
         this.kind = kind;
         this.owner = owner;
         files = disk.files();
+        startCheck = new StartCheck(disk, cursorKey);
     }
 
     public void start() {
         byte[] stored = disk.get(cursorKey);
         cursor = stored == null ? Cursor.START : UnreadableDataException.decodeStored(stored, Cursor::read);
-        scrubSlice();
+        checkFrom(0);
     }
 
-    /** Whether every file that was missing at the start has been reported. */
+    /** Whether every file that fails the check at the start has been reported. */
     public boolean hasListedAll() {
         return listedAll;
     }
@@ -133,17 +134,48 @@ public final class FileScrubber {
         replacedDuringSlice.add(number);
     }
 
+    private void checkFrom(long first) {
+        long expected = owner.count();
+        if (first >= expected) {
+            listedAll = true;
+            host.clock().after(SLICE_MILLIS, this::scrubSlice);
+            return;
+        }
+        replacedDuringSlice.clear();
+        host.workers().runInBackground(() -> checkSlice(first, expected), findings -> {
+            report(findings);
+            checkFrom(findings.next().number());
+        });
+    }
+
+    /** Runs as a task. */
+    private Findings checkSlice(long first, long expected) {
+        var found = new TreeMap<Long, FileFlaw>();
+        long next = first;
+        do {
+            long number = next++;
+            startCheck
+                    .flawOf(new ImmutableFiles.Name(kind, number), file -> owner.isRight(number, file))
+                    .ifPresent(flaw -> found.put(number, flaw));
+        } while (!startCheck.endsSlice() && next < expected);
+        return new Findings(new Cursor(next, 0), found);
+    }
+
+    private void report(Findings findings) {
+        findings.flaws().keySet().removeAll(replacedDuringSlice);
+        findings.flaws().forEach(owner::onFlaw);
+    }
+
     private void scrubSlice() {
         long expected = owner.count();
         replacedDuringSlice.clear();
         if (expected == 0) {
-            listedAll = true;
             host.clock().after(SLICE_MILLIS, this::scrubSlice);
             return;
         }
         long listFrom = nextToList < expected ? nextToList : 0;
         long listUntil = Math.min(expected, listFrom + PAGE);
-        boolean reads = listedAll && restingSlices == 0;
+        boolean reads = restingSlices == 0;
         restingSlices = Math.max(0, restingSlices - 1);
         Cursor from = cursor;
         host.workers()
@@ -155,14 +187,12 @@ public final class FileScrubber {
                             return new Findings(next, found);
                         },
                         findings -> {
-                            findings.flaws().keySet().removeAll(replacedDuringSlice);
-                            findings.flaws().forEach(owner::onFlaw);
+                            report(findings);
                             nextToList = listFrom + PAGE;
-                            listedAll |= listUntil == expected;
                             if (reads) {
                                 advanceTo(findings.next(), expected);
                             }
-                            host.clock().after(listedAll ? SLICE_MILLIS : 0, this::scrubSlice);
+                            host.clock().after(SLICE_MILLIS, this::scrubSlice);
                         });
     }
 
@@ -173,7 +203,7 @@ public final class FileScrubber {
             cursor = Cursor.START;
             restingSlices = REST_SLICES;
         }
-        disk.write(new Writes().put(cursorKey, cursor.encode()), () -> {});
+        disk.write(startCheck.ranAt(host.clock().wallMillis()).put(cursorKey, cursor.encode()), () -> {});
     }
 
     /** Runs as a task. */

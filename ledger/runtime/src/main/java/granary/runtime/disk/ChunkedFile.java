@@ -5,8 +5,10 @@ import granary.protocol.port.ImmutableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.LinkedHashMap;
 import java.util.OptionalInt;
 import java.util.zip.CRC32C;
@@ -35,16 +37,23 @@ final class ChunkedFile implements ImmutableFiles.Reader {
     private final long storedBytes;
     private final long chunks;
     private final Runnable damaged;
+    private final BadSectors badSectors;
+    private final long changedMillis;
     private final LinkedHashMap<Long, byte[]> recent = new LinkedHashMap<>(8, 1, true);
+    private boolean isAvailable = true;
 
     /**
      * @param name the name under which the file must have been written, or null if any will do
      * @param damaged is told whenever a read meets damage
      */
-    ChunkedFile(ImmutableFiles.@Nullable Name name, Path path, Runnable damaged) throws IOException {
+    ChunkedFile(ImmutableFiles.@Nullable Name name, Path path, BadSectors badSectors, Runnable damaged)
+            throws IOException {
         this.path = path;
         tag = name == null ? OptionalInt.empty() : OptionalInt.of(tagOf(name));
         this.damaged = damaged;
+        this.badSectors = badSectors;
+        // A restore can set the time of modification back, but not this one.
+        changedMillis = ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
         channel = FileChannel.open(path, StandardOpenOption.READ);
         storedBytes = channel.size();
         chunks = Math.ceilDiv(storedBytes, CHUNK_BYTES);
@@ -94,6 +103,16 @@ final class ChunkedFile implements ImmutableFiles.Reader {
     }
 
     @Override
+    public boolean isAvailable() {
+        return isAvailable;
+    }
+
+    @Override
+    public long changedMillis() {
+        return changedMillis;
+    }
+
+    @Override
     public void close() {
         try {
             channel.close();
@@ -102,9 +121,10 @@ final class ChunkedFile implements ImmutableFiles.Reader {
         }
     }
 
-    /** A device reports a bad sector as an error, so that is damage too. */
+    /** A device reports a bad sector as an error, so one that lasts is damage too. */
     private byte @Nullable [] load(long number) {
         long start = number * CHUNK_BYTES;
+        String place = path + " " + changedMillis + " " + number;
         var chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, storedBytes - start));
         try {
             while (chunk.hasRemaining()) {
@@ -112,8 +132,10 @@ final class ChunkedFile implements ImmutableFiles.Reader {
                     return null;
                 }
             }
+            badSectors.onRead(place);
         } catch (IOException e) {
             LOG.debug("cannot read {}: {}", path, e.toString());
+            isAvailable &= badSectors.onFailed(place);
             return null;
         }
         int data = chunk.limit() - TRAILER_BYTES;

@@ -1,11 +1,13 @@
 package granary.runtime.disk;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,12 @@ final class DamagedCopies {
 
     private static final String UNSALVAGED = "unsalvaged-";
 
+    /** A copy without this file was set aside by an earlier release, which salvaged nothing. */
+    private static final String SALVAGED = "SALVAGED";
+
+    /** The copies in the order in which they are given up. */
+    private static final List<String> DELETABLE = List.of(LATEST, PARTIAL, FIRST);
+
     private static final Logger LOG = LoggerFactory.getLogger(DamagedCopies.class);
 
     private DamagedCopies() {}
@@ -32,6 +40,14 @@ final class DamagedCopies {
         Path aside = dataFolder.resolve(UNSALVAGED + unsalvaged(dataFolder).size());
         Files.move(database, aside, StandardCopyOption.ATOMIC_MOVE);
         Folders.sync(dataFolder);
+    }
+
+    static void resumeThoseNeverSalvaged(Path dataFolder) throws IOException {
+        for (Path copy : List.of(dataFolder.resolve(LATEST), dataFolder.resolve(FIRST))) {
+            if (Files.isDirectory(copy) && Files.notExists(copy.resolve(SALVAGED))) {
+                setAside(dataFolder, copy);
+            }
+        }
     }
 
     /** There are several if the database was damaged again during a salvage. The last must be salvaged first. */
@@ -47,14 +63,35 @@ final class DamagedCopies {
         String name = Files.exists(dataFolder.resolve(FIRST)) ? LATEST : FIRST;
         Folders.delete(dataFolder.resolve(name));
         Path partial = Files.createDirectories(dataFolder.resolve(PARTIAL));
+        Files.write(partial.resolve(SALVAGED), new byte[0]);
         Files.move(partial, dataFolder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         return name;
     }
 
-    /** Deletes salvaged copies until so many bytes are free in the data folder, and returns how many are. */
+    /** Whether so many bytes are free in the data folder, or would be without the salvaged copies. */
+    static synchronized boolean canMakeRoom(Path dataFolder, long bytes) {
+        return dataFolder.toFile().getUsableSpace() >= bytes || mostRoom(dataFolder) >= bytes;
+    }
+
+    private static long mostRoom(Path dataFolder) {
+        return dataFolder.toFile().getUsableSpace()
+                + DELETABLE.stream()
+                        .flatMap(copy -> Stream.ofNullable(
+                                dataFolder.resolve(copy).toFile().listFiles()))
+                        .flatMap(Stream::of)
+                        .mapToLong(File::length)
+                        .sum();
+    }
+
+    /** Deletes salvaged copies until so many bytes are free in the data folder, if that can be reached, and returns how many are. */
     static synchronized long makeRoom(Path dataFolder, long bytes) throws IOException {
+        return deleteUntilFree(dataFolder, canMakeRoom(dataFolder, bytes) ? bytes : 0);
+    }
+
+    /** Comes as near to so many free bytes as it can, and returns how many there are. */
+    static synchronized long deleteUntilFree(Path dataFolder, long bytes) throws IOException {
         long freeBytes = dataFolder.toFile().getUsableSpace();
-        for (String copy : List.of(LATEST, PARTIAL, FIRST)) {
+        for (String copy : DELETABLE) {
             if (freeBytes < bytes && Files.exists(dataFolder.resolve(copy))) {
                 LOG.warn("the disk is nearly full, so {}, which has been salvaged, is deleted", copy);
                 Folders.delete(dataFolder.resolve(copy));

@@ -1,10 +1,12 @@
 package granary.runtime.disk;
 
 import granary.protocol.genesis.Layer;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.salvage.SalvageRule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,6 +32,7 @@ public final class DataFolder implements AutoCloseable {
 
     static final String DATABASE = "db";
     private static final String LOCK = "lock";
+    private static final String WRITE_TEST = "write-test";
     private static final String DATABASE_LOCK = DATABASE + "/LOCK";
     private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
     private static final Duration RELEASE_POLL = Duration.ofMillis(10);
@@ -37,6 +40,7 @@ public final class DataFolder implements AutoCloseable {
     private final Path path;
     private final Layer layer;
     private final Path descriptors;
+    private final BadSectors badSectors = new BadSectors();
     /** This is null while the folder is away. */
     private @Nullable Locked locked;
 
@@ -176,12 +180,7 @@ public final class DataFolder implements AutoCloseable {
                 throw new DiskFailedException("the disk is full: %d MiB are free under %s, and the node needs %d"
                         .formatted(freeBytes >> 20, path, ROOM_TO_START_BYTES >> 20));
             }
-            if (isEmpty()) {
-                Files.createDirectory(folder.path().resolve(DATABASE));
-                Folders.sync(folder.path());
-                Folders.sync(folder.path().resolve(".."));
-            }
-            return RocksStore.open(folder.child(DATABASE), layer);
+            return openWithAnyRoom();
         } catch (IOException e) {
             throw new DiskFailedException(e.toString(), e);
         }
@@ -205,6 +204,32 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /**
+     * Reads the files of the closed store that a failure may have been about. It throws a {@link DiskDamagedException} if one has a bad
+     * sector although the disk takes writes, and a {@link DiskFailedException} while one merely cannot be read.
+     */
+    public void requireReadableAfter(String failure) {
+        Path folder = pinned().path();
+        if (isEmpty()) {
+            return;
+        }
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(folder.resolve(DATABASE), "{CURRENT,SYNCED,MANIFEST-*,*.log,*.sst,*.blob}")) {
+            for (Path file : files) {
+                String name = String.valueOf(file.getFileName());
+                // Only RocksDB reads the tables and blob files, which are many, and its errors name them.
+                boolean isSuspect = failure.contains(name) || !(name.endsWith(".sst") || name.endsWith(".blob"));
+                if (isSuspect && Files.isRegularFile(file) && badSectors.areIn(file)) {
+                    Folders.sync(Files.write(folder.resolve(WRITE_TEST), new byte[1]));
+                    Files.delete(folder.resolve(WRITE_TEST));
+                    throw new DiskDamagedException("a sector of " + name + " stays unreadable");
+                }
+            }
+        } catch (IOException e) {
+            throw new DiskFailedException(e.toString(), e);
+        }
+    }
+
     /** Moves the closed store out of the way, to be {@linkplain #salvage salvaged}. */
     public void setAside() {
         try {
@@ -218,10 +243,19 @@ public final class DataFolder implements AutoCloseable {
 
     /** Begins or resumes the salvage of a store that was set aside, or returns null if there is none. The store must be closed. */
     public @Nullable DatabaseSalvage salvage(SalvageRule rule) {
+        return salvage(rule, badSectors);
+    }
+
+    /** A salvage frees room as it goes, so it needs none to begin. */
+    @Nullable
+    DatabaseSalvage salvage(SalvageRule rule, BadSectors sectors) {
         Path folder = pinned().path();
-        List<Path> waiting = DamagedCopies.unsalvaged(folder);
         try {
-            return waiting.isEmpty() ? null : new DatabaseSalvage(folder, waiting.getLast(), rule, open());
+            DamagedCopies.resumeThoseNeverSalvaged(folder);
+            List<Path> waiting = DamagedCopies.unsalvaged(folder);
+            return waiting.isEmpty()
+                    ? null
+                    : new DatabaseSalvage(folder, waiting.getLast(), rule, sectors, openWithAnyRoom());
         } catch (IOException e) {
             throw new DiskFailedException("cannot salvage the damaged data: " + e, e);
         }
@@ -245,6 +279,16 @@ public final class DataFolder implements AutoCloseable {
     @Override
     public String toString() {
         return path.toString();
+    }
+
+    private BlockingStore openWithAnyRoom() throws IOException {
+        PinnedFolder folder = pinned();
+        if (isEmpty()) {
+            Files.createDirectory(folder.path().resolve(DATABASE));
+            Folders.sync(folder.path());
+            Folders.sync(folder.path().resolve(".."));
+        }
+        return RocksStore.open(folder.child(DATABASE), layer);
     }
 
     /** The lock on a deleted file keeps nobody out. */

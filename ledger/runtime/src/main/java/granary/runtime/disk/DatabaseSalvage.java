@@ -5,6 +5,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.protocol.salvage.SalvageRule;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,8 +13,10 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -33,6 +36,7 @@ public final class DatabaseSalvage implements AutoCloseable {
     private final Path dataFolder;
     private final Path damaged;
     private final SalvageRule rule;
+    private final BadSectors badSectors;
     private final BlockingStore store;
     private final List<TableRows.Range> ranges;
 
@@ -44,10 +48,12 @@ public final class DatabaseSalvage implements AutoCloseable {
     private long rows;
 
     /** The salvage closes the store, and so does this constructor if it fails. */
-    DatabaseSalvage(Path dataFolder, Path damaged, SalvageRule rule, BlockingStore store) throws IOException {
+    DatabaseSalvage(Path dataFolder, Path damaged, SalvageRule rule, BadSectors badSectors, BlockingStore store)
+            throws IOException {
         this.dataFolder = dataFolder;
         this.damaged = damaged;
         this.rule = rule;
+        this.badSectors = badSectors;
         this.store = store;
         ranges = rule.tables().stream()
                 .map(table -> new TableRows.Range(Bytes.wrap(table.from()), Bytes.wrap(table.until())))
@@ -74,19 +80,24 @@ public final class DatabaseSalvage implements AutoCloseable {
     public void salvageNextFile() {
         Path file = files.element();
         try {
-            var _ = DamagedCopies.makeRoom(dataFolder, Files.size(file) + SPARE_BYTES);
+            var _ = DamagedCopies.deleteUntilFree(dataFolder, 2 * Files.size(file) + SPARE_BYTES);
+            Consumer<Disk.Entry> sound = row -> keep(rule.keep(row));
             if (isBlobFile(file)) {
-                SoundRows.inBlobFile(file, () -> recordStartsIn(file), this::keep);
+                SoundRows.inBlobFile(readable(file), () -> recordStartsIn(file), sound);
             } else if (isTableFile(file)) {
-                TableRows.read(file, ranges, this::keep, _ -> {});
+                Path table = readable(file);
+                if (!TableRows.read(table, ranges, sound, _ -> {})) {
+                    write(false);
+                    UnindexedRows.inTable(table, row -> keep(rule.keepUnchecked(row)));
+                }
             } else if (file.toString().endsWith(".log")) {
-                SoundRows.inLog(file, this::keep);
+                SoundRows.inLog(readable(file), sound);
             }
             write(true);
             Path salvaged = Files.createDirectories(dataFolder.resolve(DamagedCopies.PARTIAL));
             Files.move(file, salvaged.resolve(damaged.relativize(file)), StandardCopyOption.ATOMIC_MOVE);
             files.remove();
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             throw new DiskFailedException("cannot salvage " + damaged.relativize(file) + ": " + e, e);
         }
     }
@@ -109,8 +120,8 @@ public final class DatabaseSalvage implements AutoCloseable {
     }
 
     /** A row that is already there is skipped, or each attempt on a full disk would leave less room for the next. */
-    private void keep(Disk.Entry found) {
-        rule.keep(found).filter(row -> store.get(row.key().array()) == null).ifPresent(row -> {
+    private void keep(Optional<Disk.Entry> found) {
+        found.filter(row -> store.get(row.key().array()) == null).ifPresent(row -> {
             unwritten.put(row.key().array(), row.value().array());
             unwrittenBytes += row.value().length();
             rows++;
@@ -129,14 +140,29 @@ public final class DatabaseSalvage implements AutoCloseable {
     private NavigableSet<Long> recordStartsIn(Path blobFile) {
         long number = Long.parseLong(damaged.relativize(blobFile).toString().replace(".blob", ""));
         var starts = new TreeSet<Long>();
-        files.stream()
-                .filter(DatabaseSalvage::isTableFile)
-                .forEach(table -> TableRows.read(table, ranges, _ -> {}, start -> {
+        for (Path table : files.stream().filter(DatabaseSalvage::isTableFile).toList()) {
+            try {
+                var _ = TableRows.read(readable(table), ranges, _ -> {}, start -> {
                     if (start.fileNumber() == number) {
                         starts.add(start.offset());
                     }
-                }));
+                });
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
         return starts;
+    }
+
+    /** Returns the file, or a copy with zeros for its bad sectors. A reader would give up at the first of those. */
+    private Path readable(Path file) throws IOException {
+        if (!badSectors.areIn(file)) {
+            return file;
+        }
+        Path copy = Files.createDirectories(dataFolder.resolve(DamagedCopies.PARTIAL))
+                .resolve(file.getFileName() + ".readable");
+        badSectors.copyAround(file, copy);
+        return copy;
     }
 
     private static boolean isBlobFile(Path file) {

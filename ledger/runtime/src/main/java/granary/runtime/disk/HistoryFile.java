@@ -25,7 +25,7 @@ public final class HistoryFile implements ImmutableFiles.Draft {
 
     /** Opens a copy of a node's file, whatever it is called now. */
     public static ImmutableFiles.Reader open(Path path) throws IOException {
-        return new ChunkedFile(null, path, () -> {});
+        return new ChunkedFile(null, path, new BadSectors(), () -> {});
     }
 
     /** Begins a file of which a node would accept a copy under this name. */

@@ -5,6 +5,7 @@ import granary.runtime.monitor.ThrottledLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -46,6 +47,7 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
     private final @Nullable PinnedFolder pinned;
 
     private final ThrottledLog log = new ThrottledLog(LOG);
+    private final BadSectors badSectors = new BadSectors();
 
     /** An earlier incarnation may have died between renaming a file and syncing its folder. */
     private final Set<Path> syncedFolders = ConcurrentHashMap.newKeySet();
@@ -88,15 +90,18 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
 
     private Optional<Reader> find(Name name) throws IOException {
         Path path = pathOf(name);
-        if (!Files.isRegularFile(path)) {
+        if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS) || Files.isDirectory(path)) {
             return Optional.empty();
         }
         syncOnce(folderOf(name));
         try {
             return Optional.of(read(name, path));
         } catch (IOException e) {
-            log.warn("open", () -> "the file of " + name + " cannot be opened, and counts as lost: " + e);
-            return Optional.empty();
+            if (pinned == null) {
+                throw e;
+            }
+            log.warn("open", () -> "the file of " + name + " cannot be opened, and is kept until it can be: " + e);
+            return Optional.of(Reader.UNAVAILABLE);
         }
     }
 
@@ -146,14 +151,13 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
         });
     }
 
-    /** A database that was set aside as damaged is deleted if its room is needed. */
+    /** The room of salvaged databases counts, since a write that needs it deletes them. */
     @Override
     public boolean hasRoomFor(long bytes) {
-        return whileOpen(() -> pinned != null
-                && DamagedCopies.makeRoom(pinned.path(), RESERVED_BYTES + bytes) - RESERVED_BYTES >= bytes);
+        return whileOpen(() -> pinned != null && DamagedCopies.canMakeRoom(pinned.path(), RESERVED_BYTES + bytes));
     }
 
-    /** Deletes a database that was set aside, before the present one fails for want of its room. The folder must be open. */
+    /** Deletes a salvaged database, before the present one fails for want of its room. The folder must be open. */
     void makeRoomForDatabase() {
         try {
             var _ = DamagedCopies.makeRoom(Objects.requireNonNull(pinned).path(), 2 * RESERVED_BYTES);
@@ -179,7 +183,10 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
 
     private Reader read(Name name, Path path) throws IOException {
         return new ChunkedFile(
-                name, path, () -> log.warn("damage", () -> "the file of " + name + " is damaged; check the disk"));
+                name,
+                path,
+                badSectors,
+                () -> log.warn("damage", () -> "the file of " + name + " is damaged; check the disk"));
     }
 
     private Path folderOf(Name name) {
@@ -265,6 +272,7 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
         @Override
         public void append(byte[] bytes) {
             whileOpen(() -> {
+                var _ = DamagedCopies.makeRoom(Objects.requireNonNull(pinned).path(), RESERVED_BYTES + bytes.length);
                 writer.append(bytes);
                 return this;
             });

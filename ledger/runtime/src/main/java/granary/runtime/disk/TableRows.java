@@ -39,6 +39,7 @@ final class TableRows {
     private final SstFileReader reader;
     private final Consumer<Disk.Entry> rows;
     private final Consumer<BlobStart> blobs;
+    private boolean metDamage;
 
     private TableRows(SstFileReader reader, Consumer<Disk.Entry> rows, Consumer<BlobStart> blobs) {
         this.reader = reader;
@@ -46,14 +47,17 @@ final class TableRows {
         this.blobs = blobs;
     }
 
-    /** Reads the ranges in no particular order. A file whose footer is damaged has no rows. */
-    static void read(Path file, List<Range> ranges, Consumer<Disk.Entry> rows, Consumer<BlobStart> blobs) {
+    /** Reads the ranges in no particular order. It returns whether it met no damage. A file whose footer is damaged has no rows. */
+    static boolean read(Path file, List<Range> ranges, Consumer<Disk.Entry> rows, Consumer<BlobStart> blobs) {
         try (var options = new Options();
                 var reader = new SstFileReader(options)) {
             reader.open(file.toString());
-            ranges.forEach(new TableRows(reader, rows, blobs)::readAroundDamage);
+            var table = new TableRows(reader, rows, blobs);
+            ranges.forEach(table::readAroundDamage);
+            return !table.metDamage;
         } catch (RocksDBException e) {
             requireDamage(e);
+            return false;
         }
     }
 
@@ -93,6 +97,7 @@ final class TableRows {
             return new Range(range.until(), range.until());
         } catch (RocksDBException e) {
             requireDamage(e);
+            metDamage = true;
             return left;
         }
     }

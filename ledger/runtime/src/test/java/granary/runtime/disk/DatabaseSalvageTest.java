@@ -1,6 +1,7 @@
 package granary.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.certificate.BatchHeader;
@@ -22,12 +23,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** B1184. A holder's database has small pieces in a table file, large ones in a blob file, and both in its log. */
 @Slow
@@ -42,6 +45,7 @@ class DatabaseSalvageTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final Set<Disk.Entry> pieces = new HashSet<>();
     private NodeIdentity identity;
+    private BadSectors sectors = new BadSectors();
 
     @BeforeEach
     void fill() {
@@ -92,11 +96,7 @@ class DatabaseSalvageTest {
 
     @Test
     void piecesBetweenTwoDamagedBlocksOfATableAreKept() throws IOException {
-        var _ = copyDatabase();
-        Path table = filesOf("copy/db").stream()
-                .filter(file -> file.toString().endsWith(".sst"))
-                .findFirst()
-                .orElseThrow();
+        Path table = tableOfCopy();
         byte[] bytes = Files.readAllBytes(table);
         bytes[bytes.length / 5] ^= 1;
         bytes[bytes.length / 2] ^= 1;
@@ -112,7 +112,7 @@ class DatabaseSalvageTest {
         try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
             folder.setAside();
             for (int files = filesOf("sound/db").size(); files > 0; files--) {
-                var _ = DamagedCopies.makeRoom(folder.path(), Long.MAX_VALUE);
+                var _ = DamagedCopies.deleteUntilFree(folder.path(), Long.MAX_VALUE);
                 try (DatabaseSalvage salvage = folder.salvage(new SalvageRule(identity))) {
                     assertThat(salvage.filesLeft()).isEqualTo(files);
                     salvage.salvageNextFile();
@@ -124,12 +124,70 @@ class DatabaseSalvageTest {
         assertThat(dir.resolve("copy").toFile().list()).noneMatch(name -> name.startsWith("unsalvaged"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aBadSectorInATablesIndexOrFooterCostsNoPiece(int sectorsFromTheEnd) throws IOException {
+        Path table = tableOfCopy();
+        byte[] bytes = Files.readAllBytes(table);
+        int from = bytes.length - sectorsFromTheEnd * SECTOR_BYTES;
+        Arrays.fill(bytes, from, from + SECTOR_BYTES, (byte) 0);
+        Files.write(table, bytes);
+
+        assertThat(salvageCopy().size()).isEqualTo(pieces.size());
+    }
+
+    @Test
+    void whatAnEarlierReleaseSetAsideIsSalvagedOnce() throws IOException {
+        Files.move(copyDatabase(), dir.resolve("copy/damaged-first"));
+
+        assertThat(salvageCopy().size()).isEqualTo(pieces.size());
+
+        try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
+            assertThat(folder.salvage(new SalvageRule(identity))).isNull();
+        }
+    }
+
+    /** B2066. The same sector of every file fails. */
+    @Test
+    void aSectorThatCannotBeReadIsWaitedForAndThenCostsOnlyItsPieces() throws IOException {
+        long badAt = 20_000;
+        var nowNanos = new AtomicLong();
+        sectors = new BadSectors(
+                (file, into, at) -> {
+                    if (at <= badAt && badAt < Math.min(file.size(), at + into.remaining())) {
+                        throw new IOException("Input/output error");
+                    }
+                    return file.read(into, at);
+                },
+                nowNanos::get);
+        var _ = copyDatabase();
+        for (Path file : filesOf("copy/db")) {
+            if (Files.size(file) > badAt) {
+                assertThatThrownBy(() -> sectors.areIn(file)).hasMessageContaining("cannot be read");
+            }
+        }
+
+        nowNanos.set(BadSectors.PATIENCE.toNanos());
+
+        assertThat(pieces.size() - salvageCopy().size()).isBetween(3, 2 + 26 + 62);
+    }
+
+    private Path tableOfCopy() throws IOException {
+        var _ = copyDatabase();
+        return filesOf("copy/db").stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns every row of the new database. */
     private Set<Disk.Entry> salvageCopy() {
         var rule = new SalvageRule(identity);
         try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
             folder.setAside();
-            for (DatabaseSalvage next = folder.salvage(rule); next != null; next = folder.salvage(rule)) {
+            for (DatabaseSalvage next = folder.salvage(rule, sectors);
+                    next != null;
+                    next = folder.salvage(rule, sectors)) {
                 try (DatabaseSalvage salvage = next) {
                     while (salvage.filesLeft() > 0) {
                         salvage.salvageNextFile();

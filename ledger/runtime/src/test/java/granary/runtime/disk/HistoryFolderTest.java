@@ -7,6 +7,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -139,13 +140,25 @@ class HistoryFolderTest {
         assertThat(left).doesNotExist();
     }
 
+    /** B2060. The copy is a sparse file, so that it seems to take much room. */
     @Test
-    void aSalvagedDatabaseIsKeptUntilItsRoomIsNeeded() throws IOException {
-        Path aside = Files.createDirectories(dir.resolve("data/damaged-first"));
+    void aSalvagedDatabaseIsKeptUntilAWriteNeedsItsRoom() throws IOException {
+        Path data = dir.resolve("data");
+        Path partial = Files.createDirectories(data.resolve(DamagedCopies.PARTIAL));
+        try (var file = new RandomAccessFile(partial.resolve("1.blob").toFile(), "rw")) {
+            file.setLength(1L << 40);
+        }
+        Path aside = data.resolve(DamagedCopies.completePartial(data));
+        long moreThanIsFree = data.toFile().getUsableSpace() + (1L << 39);
 
         assertThat(files.hasRoomFor(1)).isTrue();
-        assertThat(aside).exists();
+        assertThat(files.hasRoomFor(moreThanIsFree)).isTrue();
         assertThat(files.hasRoomFor(1L << 60)).isFalse();
+        var _ = DamagedCopies.makeRoom(data, 1L << 60);
+        publish(NAME, 100);
+        assertThat(aside).hasFileName("damaged-first").exists();
+
+        var _ = DamagedCopies.makeRoom(data, moreThanIsFree);
         assertThat(aside).doesNotExist();
     }
 

@@ -13,6 +13,7 @@ import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceStore;
 import granary.storage.store.StorageTable;
 import java.util.Comparator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class StorageReadiness {
      *   <li>{@code INCOMPLETE} to {@code SYNCING}, once it may sign, nothing that it signed before this start can still
      *       be ordered, and it lacks no piece of its history.
      *   <li>{@code SYNCING} to {@code COMPLETE}, when the disk confirms the sync.
-     *   <li>{@code SYNCING} or {@code COMPLETE} to {@code INCOMPLETE}, when it finds a loss, falls behind the chain, or was away.
+     *   <li>{@code SYNCING} or {@code COMPLETE} to {@code INCOMPLETE}, when it finds a loss, falls behind the chain, was away, or hears that another branch is sealed.
      * </ul>
      */
     private enum Completeness {
@@ -58,6 +59,7 @@ public final class StorageReadiness {
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
+    private Optional<String> doubtAboutBranch = Optional.empty();
     /** The block that it had reached when it last began to follow the chain again, perhaps on a higher branch. */
     private @Nullable BlockHeader rewoundFrom;
     /** The gaps before this number are in its history: they are from before it last caught up with the chain. */
@@ -130,13 +132,14 @@ public final class StorageReadiness {
         completeness = Completeness.INCOMPLETE;
     }
 
-    public void review(ChainFollower follower) {
+    public void review(ChainFollower follower, Optional<String> doubtAboutBranch) {
+        this.doubtAboutBranch = doubtAboutBranch;
         reachedTip = follower.hasReachedTip() && isPastRewind(follower.head());
         oldPromises.review(follower, pieceStore);
         repair.update(missing.size());
         tipHeight = follower.tip().height();
         behind = follower.tip().timeMillis() > pieceStore.horizonMillis();
-        if (behind) {
+        if (behind || doubtAboutBranch.isPresent()) {
             completeness = Completeness.INCOMPLETE;
         }
         if (extendingHistory) {
@@ -144,6 +147,7 @@ public final class StorageReadiness {
         }
         extendingHistory = !isAtTip() || mayOweMore() || !hasFollowedToItsSeat();
         if (completeness == Completeness.INCOMPLETE
+                && doubtAboutBranch.isEmpty()
                 && maySign()
                 && missing.owed().size() == 0
                 && !mayOweMore()
@@ -174,6 +178,9 @@ public final class StorageReadiness {
         }
         if (missing.size() == 0 && !hasFollowedToItsSeat()) {
             return new NodeStatus(NodeStatus.State.REFILLING, height, "following the chain until its epoch opens");
+        }
+        if (missing.size() == 0 && doubtAboutBranch.isPresent() && !mayOweMore()) {
+            return new NodeStatus(NodeStatus.State.REFILLING, height, doubtAboutBranch.get());
         }
         String detail = missing.size() == 0 && mayOweMore()
                 ? "following the chain until nothing that it may have signed before this start can be ordered"

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class PackWriter {
     enum Outcome {
         DONE,
-        /** The volume is no longer known to be closed. */
+        /** The volume is no longer known to be closed, or has kept others waiting for too long. */
         ABANDONED,
+        /** A file that is there cannot be opened, and may be sound. */
+        UNAVAILABLE,
         NO_ROOM,
         /** The device did not keep what it was given. */
         TORN,
@@ -52,6 +54,9 @@ final class PackWriter {
     }
 
     Outcome append(Stripe stripe, List<StoredPiece> holdings) {
+        if (stripes.isEmpty() && !(pack.mayReplace() && proofs.mayReplace())) {
+            return Outcome.UNAVAILABLE;
+        }
         StripeFiles.Encoded encoded = StripeFiles.encode(stripe, holdings, packs.code, packs.seat);
         if (!packs.files.hasRoomFor(
                 (long) encoded.shard().length() + encoded.proofs().length())) {
@@ -142,6 +147,12 @@ final class PackWriter {
 
         DraftAndOld(String kind) {
             name = new ImmutableFiles.Name(kind, volume);
+        }
+
+        boolean mayReplace() {
+            try (ImmutableFiles.Reader present = packs.files.open(name)) {
+                return present == null || present.isAvailable();
+            }
         }
 
         ImmutableFiles.Draft draft() {

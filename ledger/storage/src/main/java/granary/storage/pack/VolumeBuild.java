@@ -66,6 +66,7 @@ final class VolumeBuild {
     private long writtenBlocks;
     private long writtenStripes;
     private long writtenBytes;
+    private long advancedMillis;
     private boolean fetching;
     private boolean writing;
     private boolean inTask;
@@ -90,8 +91,14 @@ final class VolumeBuild {
         return writtenBlocks;
     }
 
+    /** For how long the build has waited for blocks or pieces that have not come. */
+    long stalledMillis() {
+        return writing || inTask ? 0 : host.clock().steadyMillis() - advancedMillis;
+    }
+
     /** Does whatever can be done next. */
     void advance() {
+        advancedMillis = host.clock().steadyMillis();
         long firstHeight = parts.volumes().firstHeight(volume);
         boolean hasAllBlocks = next.height() < firstHeight;
         while (open.size() < OPEN_STRIPES && (uncutBytes >= Stripe.FULL_BYTES || (hasAllBlocks && !uncut.isEmpty()))) {

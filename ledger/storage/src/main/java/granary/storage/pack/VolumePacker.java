@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds the files of one closed volume after another, newest first, and scrubs those that exist. The order gives every build
  * its anchor: the pack above names the volume's last block, and the newest volume lies just below a sealed block.
+ * A volume that cannot be built waits until the others have had their turn.
  */
 public final class VolumePacker {
     /** How often an idle packer looks for a volume to build. */
@@ -35,6 +36,12 @@ public final class VolumePacker {
 
     /** The longest wait after a volume could not be written. */
     private static final long MOST_RETRY_MILLIS = 30_000;
+
+    /** A build that gets nothing for this long gives way to other volumes. The time doubles with each that does, so a slow one ends. */
+    private static final long LEAST_STALL_MILLIS = 15_000;
+
+    /** The longest that a build which gets nothing keeps other volumes waiting. */
+    private static final long MOST_STALL_MILLIS = 600_000;
 
     private record Start(Optional<BlockDescent.Anchor> anchor, PackReader.Findings findings) {}
 
@@ -56,6 +63,8 @@ public final class VolumePacker {
     private long packFromMillis = Long.MIN_VALUE;
     private long retryFromMillis = Long.MIN_VALUE;
     private long retryMillis = LEAST_RETRY_MILLIS;
+    private long stallMillis = LEAST_STALL_MILLIS;
+    private NumberRanges postponed = NumberRanges.EMPTY;
 
     /** The supplier gives the highest block that the node knows to be sealed. */
     public VolumePacker(
@@ -115,7 +124,7 @@ public final class VolumePacker {
         parts.blocks().receive(sender, answer);
     }
 
-    /** Whether the node has looked for all its files since it started, and lacks no closed volume with a block up to this height. */
+    /** Whether the node has checked all its files since it started, and lacks no closed volume with a block up to this height. */
     public boolean isIntactThrough(long height) {
         return hasListedFiles
                 && catalogue.lacking().ceiling(0) > parts.volumes().of(height);
@@ -140,6 +149,7 @@ public final class VolumePacker {
         }
         switch (lastOutcome) {
             case NO_ROOM -> words.add("its disk has no room for a pack");
+            case UNAVAILABLE -> words.add("a pack or proof file cannot be opened, and is kept; its log says why");
             case TORN -> words.add("its disk did not keep the last pack that it was given");
             case WRONG -> words.add("its last pack did not match the chain, so nothing was deleted");
             case DONE, ABANDONED -> {}
@@ -151,6 +161,11 @@ public final class VolumePacker {
         catalogue.save();
         if (build != null && isAnchorStale()) {
             build.abandon();
+        } else if (build != null
+                && build.stalledMillis() > stallMillis
+                && catalogue.toBuild().size() > 1) {
+            stallMillis = Math.min(2 * stallMillis, MOST_STALL_MILLIS);
+            build.abandon();
         }
         measure();
         hasListedFiles |= scrubbers.stream().allMatch(FileScrubber::hasListedAll);
@@ -158,6 +173,7 @@ public final class VolumePacker {
         NumberRanges waiting = catalogue.toBuild();
         if (!hadWork && !waiting.isEmpty()) {
             packFromMillis = nowMillis + parts.pace().firstWaitMillis();
+            stallMillis = LEAST_STALL_MILLIS;
         }
         hadWork = !waiting.isEmpty();
         if (hasListedFiles && !hadWork && !hasSweptAll) {
@@ -171,9 +187,17 @@ public final class VolumePacker {
                 && nowMillis >= retryFromMillis
                 && (nowMillis >= packFromMillis || !catalogue.lacking().isEmpty())) {
             busy = true;
+            long volume = nextVolume();
             // A file must not outlive the record that its volume is closed and that the database has those before it.
-            parts.disk().sync(new Writes(), () -> beginIfStillNewest(waiting.last()));
+            parts.disk().sync(new Writes(), () -> beginIfStillNewest(volume));
         }
+    }
+
+    private long nextVolume() {
+        if (catalogue.toBuild().minus(postponed).isEmpty()) {
+            postponed = NumberRanges.EMPTY;
+        }
+        return catalogue.toBuild().minus(postponed).last();
     }
 
     private boolean isAnchorStale() {
@@ -189,7 +213,7 @@ public final class VolumePacker {
 
     /** After a jump, the sealed block may lie years above the volume. */
     private void beginIfStillNewest(long volume) {
-        if (volume != catalogue.toBuild().last()) {
+        if (volume != nextVolume()) {
             busy = false;
             return;
         }
@@ -232,6 +256,9 @@ public final class VolumePacker {
         } else {
             host.monitor().count(outcome == PackWriter.Outcome.WRONG ? "alarm.wrong_file" : "packs_given_up", 1);
             host.monitor().warn("a pack could not be written, and will be tried again; the status says why");
+            if (outcome != PackWriter.Outcome.NO_ROOM) {
+                postponed = postponed.plus(NumberRanges.of(volume));
+            }
             retryFromMillis = host.clock().steadyMillis() + retryMillis;
             retryMillis = Math.min(2 * retryMillis, MOST_RETRY_MILLIS);
         }

@@ -20,6 +20,7 @@ import granary.storage.store.StorageTable;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ final class PieceDeleter {
     private @Nullable Attestation ahead;
 
     private Verifier verifier;
+    private BranchCheck branch;
+    private long followedMillis;
     private int lastAsked;
     private long nextAskMillis = Long.MIN_VALUE;
     private long sealedMillis;
@@ -62,6 +65,7 @@ final class PieceDeleter {
         this.host = host;
         this.disk = disk;
         verifier = identity.verifier();
+        branch = new BranchCheck(verifier.epoch());
 
         lastAsked = identity.self().index();
     }
@@ -69,11 +73,13 @@ final class PieceDeleter {
     /** Only a seal of the present epoch counts, since retired keys could seal a branch that lost. */
     void enter(Verifier next) {
         verifier = next;
+        branch = new BranchCheck(next.epoch());
     }
 
     /** Call this once the changes that the segment caused are written. */
     void onFollowed(ChainSegment segment) {
         segment.blocks().forEach(block -> followed.put(block.height(), block.digest()));
+        followedMillis = segment.last().timeMillis();
         Attestation reached = ahead;
         if (reached != null) {
             ahead = null;
@@ -87,9 +93,14 @@ final class PieceDeleter {
         return sealedHeight;
     }
 
+    Optional<String> doubtAboutBranch(boolean hasLostPieces) {
+        return branch.doubt(sealedHeight, hasLostPieces);
+    }
+
     /** Call this once a return to a lower block is written. */
     void onRewind() {
         followed.clear();
+        followedMillis = 0;
         sealedMillis = 0;
         sealedHeight = 0;
     }
@@ -100,9 +111,11 @@ final class PieceDeleter {
         }
         asked.clear(executor.index());
         ExecutionVerifier present = verifier.execution();
+        BranchCheck ofEpoch = branch;
         host.workers().run(() -> present.agreed(seal.attestation(), seal.executors()), verdict -> {
             switch (verdict) {
                 case Verified<Attestation> sealed -> {
+                    ofEpoch.onSeal(executor, sealed.value().height());
                     onSealed(sealed.value());
                     verified.accept(sealed.value());
                 }
@@ -117,8 +130,11 @@ final class PieceDeleter {
             sealedMillis = Math.max(sealedMillis, sealed.timeMillis());
             sealedHeight = Math.max(sealedHeight, sealed.height());
             deleteMore();
-        } else if (own != null) {
+        } else if (own != null
+                || (followed.higherKey(sealed.height()) == null && sealed.timeMillis() <= followedMillis)) {
+            // Time rises along a chain, so a block that is higher and no later is of another branch too.
             host.monitor().count("alarm.fork", 1);
+            branch.onRival(sealed.height());
         } else if (followed.higherKey(sealed.height()) == null && (ahead == null || sealed.height() < ahead.height())) {
             ahead = sealed;
         }
@@ -133,6 +149,17 @@ final class PieceDeleter {
             lastAsked = (lastAsked + 1) % verifier.epoch().execution().size();
             asked.set(lastAsked);
             host.network().send(NodeId.execution(lastAsked), new StorageMessage.SealRequest());
+            askTheUnheard();
+        }
+    }
+
+    /** Asks at once all the executors whose word on the branch is still wanted. */
+    private void askTheUnheard() {
+        for (NodeId executor : verifier.epoch().execution().nodes()) {
+            if (executor.index() != lastAsked && branch.awaits(executor)) {
+                asked.set(executor.index());
+                host.network().send(executor, new StorageMessage.SealRequest());
+            }
         }
     }
 

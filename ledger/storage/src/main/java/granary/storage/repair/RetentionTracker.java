@@ -68,7 +68,10 @@ public final class RetentionTracker {
         earlier = new EarlierPieces(disk, pieceStore, missing, identity.epoch().number());
         this.catalogue = catalogue;
         jumper = new ChainJumper(identity, host, pieceStore::followed, this::jump);
-        deleter = new PieceDeleter(identity, host, disk, jumper::onSealed);
+        deleter = new PieceDeleter(identity, host, disk, attestation -> {
+            jumper.onSealed(attestation);
+            review();
+        });
         sealed = new SealedPoint(identity.epoch(), disk, missing, catalogue, pieceStore.index());
         follower = new ChainFollower(
                 identity.verifier(), host, ChainFollower.Pace.RELAXED, pieceStore.followed(), this::onSegment);
@@ -123,8 +126,8 @@ public final class RetentionTracker {
         } else {
             follower.resume();
         }
-        readiness.review(follower);
-        if (jumper.wantsSeal(follower.tip())) {
+        readiness.review(follower, deleter.doubtAboutBranch(readiness.isLost()));
+        if ((!readiness.isComplete() && pieceStore.followed().height() > 0) || jumper.wantsSeal(follower.tip())) {
             deleter.askForSeal(true);
         }
         if (!follower.isAstray()) {

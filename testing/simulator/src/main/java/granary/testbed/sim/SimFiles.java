@@ -64,6 +64,7 @@ public final class SimFiles {
     private final SimNode node;
     private final NavigableMap<Name, Contents> files = new TreeMap<>();
     private final Map<Step, Runnable> traps = new EnumMap<>(Step.class);
+    private final Set<Name> unavailable = new TreeSet<>();
     private long roomBytes = Long.MAX_VALUE;
     private boolean tearsNextDraft;
 
@@ -88,6 +89,15 @@ public final class SimFiles {
     /** Deletes the file behind the machine's back. */
     public void remove(Name name) {
         files.remove(name);
+    }
+
+    /** While a file is not available, it cannot be opened. */
+    public void setAvailable(Name name, boolean isAvailable) {
+        if (isAvailable) {
+            unavailable.remove(name);
+        } else {
+            unavailable.add(name);
+        }
     }
 
     /** Puts other contents there, with checksums that hold. */
@@ -156,7 +166,7 @@ public final class SimFiles {
         @Override
         public @Nullable Reader open(Name name) {
             Contents contents = files.get(name);
-            return contents == null ? null : new OpenFile(contents);
+            return contents == null ? null : unavailable.contains(name) ? Reader.UNAVAILABLE : new OpenFile(contents);
         }
 
         @Override

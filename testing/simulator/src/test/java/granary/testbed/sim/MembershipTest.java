@@ -418,6 +418,21 @@ class MembershipTest {
         assertThat(answersTo(amendment, 3, amendment.signedBy(3))).containsOnly(Optional.empty());
     }
 
+    /** B2071. */
+    @Test
+    void aLeaverIsRetiredOnlyWhileItsSuccessorsStayComplete() {
+        SimNode leaver = rig.enact(rig.replacing(List.of(SEAT))).leavers().getFirst();
+        world.runUntil(() -> leaver.role() == Role.RETIRED);
+
+        List.of(stayer, world.node(NodeId.storage(2))).forEach(node -> layerOf(node).complete = false);
+        world.runFor(500);
+
+        assertThat(stayer.membership().complete()).isFalse();
+        assertThat(leaver.role()).isEqualTo(Role.LEAVER);
+        layerOf(stayer).complete = true;
+        world.runUntil(() -> leaver.role() == Role.RETIRED);
+    }
+
     private void move(int port) {
         stayer.replaceDirectory(stayer.roster()
                 .directory()

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ordering finalizes two branches. Every checker watches, and holds the other layers to the one branch that is attested. */
 class ForkedOrderingTest {
@@ -117,6 +118,31 @@ class ForkedOrderingTest {
                 .allMatch(node -> node.height() > forkHeight);
         assertThat(List.of(eastern, western)).noneMatch(answer -> answer.getNow(null) instanceof Answer.Settled);
         assertThat(ledger.checkers().forks().demandAlarm()).isTrue();
+    }
+
+    /** B2073. The ledger halts, and the holder is shown a later branch that lacks the saved blocks. */
+    @ParameterizedTest(name = "the executors are down: {0}")
+    @ValueSource(booleans = {false, true})
+    void aHolderThatLostItsDiskIsNotReadyOnTheLosingBranch(boolean executorsAreDown) {
+        Simulation ledger = Simulation.small(1);
+        for (int transfer = 0; transfer < 50; transfer++) {
+            ledger.save(ledger.transfer(3, 4, 1));
+        }
+        ForkingOrdering ordering = ledger.takeOverOrdering(Growth.LAWFUL);
+        Branch loser = ordering.fork(ordering.branches().getFirst(), 1, new Growth(_ -> false, 1, 0));
+        SimNode holder = ledger.storage().getFirst();
+        ordering.show(holder.id(), loser);
+        ledger.execution().forEach(executor -> ordering.show(executor.id(), loser));
+        if (executorsAreDown) {
+            ledger.execution().forEach(SimNode::crash);
+        }
+
+        holder.wipe();
+
+        assertThat(ledger.world().reaches(holder::isReady, 60_000)).isFalse();
+        holder.restart();
+        assertThat(ledger.world().reaches(holder::isReady, 30_000)).isFalse();
+        assertThat(holder.status().detail()).contains("executors");
     }
 
     /** Holders and clients belong to no side, except that holders follow the east. */

@@ -2,6 +2,7 @@ package granary.testbed.scenario.volumes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
@@ -341,5 +342,73 @@ class PacksTest {
         packing.demandHistoryWith(newcomer);
         assertThat(newcomer.disk().files().durable()).containsAllEntriesOf(files.durable());
         assertThat(newcomer.monitor().metric("pieces_copied") == 0).isEqualTo(leaverIsDead);
+    }
+
+    /** B2061. */
+    @Test
+    void aPackThatCannotBeOpenedIsKeptAndHoldsUpNoOther() {
+        packing.payFor(3000);
+        packing.awaitPacked(List.of(node));
+        var name = new Name(Packs.PACK, 1);
+        SimFiles.Contents before = files.durable().get(name);
+
+        files.setAvailable(name, false);
+        files.remove(new Name(Packs.PACK, 0));
+        node.restart();
+        packing.awaitPacked(List.of(node));
+        world.runUntil(() -> node.status().detail().contains("cannot be opened"));
+
+        assertThat(node.isReady()).isFalse();
+        files.setAvailable(name, true);
+        world.runUntil(node::isReady);
+        assertThat(files.durable().get(name)).isSameAs(before);
+    }
+
+    /** B2062. The scrubber is resting, and would not read the file before the holder is ready. */
+    @ParameterizedTest
+    @CsvSource({"packs, 0", "packs, -1", "proofs, 0"})
+    void aHolderReadsItsFilesBeforeItSaysThatItIsReady(String kind, int offset) {
+        world.runFor(1_500_000);
+        packing.payFor(3000);
+        var name = new Name(kind, packing.awaitPacked(List.of(node)) - 1);
+        node.crash();
+        // Padding makes a pass of the scrubber last longer than a start.
+        for (long volume = 0; volume < name.number(); volume++) {
+            var padded = new Name(kind, volume);
+            files.tamper(
+                    padded,
+                    new LayoutWriter()
+                            .raw(new byte[200_000])
+                            .raw(files.durable().get(padded).bytes().array())
+                            .toArray());
+        }
+        node.markFaulty();
+        node.disk()
+                .tamper(new Writes().put(StorageTable.SCRUBBED.key(out -> out.text(kind)), new byte[2 * Long.BYTES]));
+        files.rot(name, offset);
+
+        node.start();
+        world.runUntil(node::isReady);
+
+        assertThat(files.hasRot()).isFalse();
+    }
+
+    @Test
+    void aVolumeThatCannotBeRepairedHoldsUpNoOther() {
+        packing.payFor(8000);
+        world.runFor(20_000);
+        packing.awaitPacked(ledger.storage());
+        for (SimNode holder : ledger.storage()) {
+            holder.markFaulty();
+            holder.disk().files().remove(new Name(Packs.PACK, 3));
+            holder.restart();
+        }
+        var older = new Name(Packs.PACK, 1);
+        files.remove(older);
+        var newer = new Name(Packs.PACK, world.genesis().volumes().of(node.height()) + 1);
+
+        assertThat(world.reaches(() -> files.durable().keySet().containsAll(List.of(older, newer)), 200_000))
+                .isTrue();
+        assertThat(node.isReady()).isFalse();
     }
 }
