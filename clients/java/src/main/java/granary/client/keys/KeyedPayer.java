@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -24,11 +25,9 @@ import java.util.function.Supplier;
  * its methods block. They throw a {@link TradeException} if the time ran out before anything was sent.
  */
 public final class KeyedPayer implements AutoCloseable {
-    private static final String KIND = "application";
-
     private final Genesis genesis;
     private final PaymentKeys keys;
-    private final PaymentSecret secret;
+    private final ApplicationKeys names;
 
     /** Thrown if a key was first used for another request. That one may have paid. */
     public static final class KeyReusedException extends RuntimeException {
@@ -42,7 +41,7 @@ public final class KeyedPayer implements AutoCloseable {
 
     KeyedPayer(Path cacheFolder, KeyLedger ledger, Claimant claimant) {
         genesis = claimant.genesis();
-        secret = claimant.secret();
+        names = new ApplicationKeys(claimant.secret());
         keys = PaymentKeys.open(cacheFolder, ledger, claimant);
     }
 
@@ -77,11 +76,10 @@ public final class KeyedPayer implements AutoCloseable {
             String reference,
             List<Signer> signers,
             Duration timeout) {
-        Fingerprint request = secret.fingerprint(
-                KIND,
-                out -> out.i64(origin).u8(operations.size()).each(operations).text(reference));
+        Fingerprint request = names.request(origin, operations, reference);
         Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
-        KeyAnswer answer = keys.use(List.of(keyOf(key)), timeLeft, attempt -> {
+        requireKnown(key, timeLeft);
+        KeyAnswer answer = asItRan(keys.use(List.of(keyOf(key)), timeLeft, attempt -> {
                     var body = new TransactionBody(
                             TransactionBody.networkTag(genesis),
                             attempt.newId(),
@@ -95,7 +93,7 @@ public final class KeyedPayer implements AutoCloseable {
                             TimedSigning.begin(() -> Transaction.signTogether(genesis, List.of(body), signers)),
                             timeLeft);
                 })
-                .getFirst();
+                .getFirst());
         if (answer instanceof KeyAnswer.Used used
                 && !used.use().note()
                 && !used.use().fingerprint().equals(request)) {
@@ -106,13 +104,17 @@ public final class KeyedPayer implements AutoCloseable {
 
     /** Returns the key's use, if anybody had seen one saved when this call began. It never pays. */
     public Optional<KeyUse> find(String key, Duration timeout) {
-        return keys.viewNow(PaymentKeys.within(timeout)).find(keyOf(key));
+        Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
+        requireKnown(key, timeLeft);
+        return keys.viewNow(timeLeft).find(keyOf(key)).map(KeyedPayer::asItRan);
     }
 
     /** Uses up the key unless it has been used, so that no attempt on its way can pay, and returns its one use. */
     public KeyAnswer cancel(String key, Duration timeout) {
-        return keys.write(List.of(KeyedNote.cancelling(keyOf(key))), PaymentKeys.within(timeout))
-                .getFirst();
+        Supplier<Duration> timeLeft = PaymentKeys.within(timeout);
+        requireKnown(key, timeLeft);
+        return asItRan(
+                keys.write(List.of(KeyedNote.cancelling(keyOf(key))), timeLeft).getFirst());
     }
 
     @Override
@@ -120,7 +122,43 @@ public final class KeyedPayer implements AutoCloseable {
         keys.close();
     }
 
+    /** Until the journals of release 0.2 are imported, a key that the log lacks may have paid. */
+    private void requireKnown(String key, Supplier<Duration> timeLeft) {
+        Predicate<KeyView> knows = view -> view.find(ApplicationKeys.IMPORTED)
+                .or(() -> view.find(keyOf(key)))
+                .filter(use -> use.height() <= view.height())
+                .isPresent();
+        if (keys.claimant().predatesPaymentKeys()
+                && !knows.test(keys.view(timeLeft))
+                && !knows.test(keys.viewNow(timeLeft))) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED,
+                    "a PaymentJournal of release 0.2 may have paid this key. In the member's folder, run 'granary upgrade"
+                            + " --java-journals FOLDER...' with the journals of all its Java programs, or with none if they kept none");
+        }
+    }
+
+    private static KeyAnswer asItRan(KeyAnswer answer) {
+        return answer instanceof KeyAnswer.Used used ? new KeyAnswer.Used(asItRan(used.use()), used.own()) : answer;
+    }
+
+    /** An imported note stands for its transaction, whose time it does not have. */
+    private static KeyUse asItRan(KeyUse use) {
+        return Note.in(use).orElse(null) instanceof Note.Earlier old
+                ? new KeyUse(
+                        use.keys(),
+                        use.fingerprint(),
+                        Bytes.EMPTY,
+                        false,
+                        old.transaction(),
+                        old.outcome().orElseThrow(),
+                        old.height(),
+                        old.position(),
+                        use.timeMillis())
+                : use;
+    }
+
     private PaymentKey keyOf(String key) {
-        return secret.key(KIND, key);
+        return names.key(key);
     }
 }

@@ -1,6 +1,7 @@
 package granary.client.upgrade;
 
 import granary.client.GranaryClient;
+import granary.client.keys.ApplicationKeys;
 import granary.client.keys.Claimant;
 import granary.client.keys.KeyLedger;
 import granary.client.keys.KeyedNote;
@@ -11,16 +12,21 @@ import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
+import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -104,6 +110,41 @@ public final class Upgrade implements AutoCloseable {
         }
         LOGS.forEach(log -> mark(log, PaymentKeys.UPGRADED));
         return new Summary(opened.size(), traces.size());
+    }
+
+    /**
+     * Imports the journals that the member's own programs kept with {@code PaymentJournal}, and then lets {@code KeyedPayer}
+     * pay. Their ids were random, so the ledger has no trace of a journal that is left out.
+     */
+    public Summary importApplications(List<Path> folders) {
+        var into = new LogImport(log(KeyLog.REQUESTS), secret, OldIds.ofMember(secret, "application"), history);
+        for (Path folder : folders) {
+            OldJournal journal = open(List.of(folder)).stream()
+                    .findFirst()
+                    .orElseThrow(() -> new SetupException(folder + " has no journal of release 0.2"));
+            progress.accept("Importing " + folder + ".");
+            into.write(journal.signed("").flatMap(signed -> noteOf(signed, journal, into).stream()));
+        }
+        var _ = mark(KeyLog.REQUESTS, ApplicationKeys.IMPORTED);
+        return new Summary(folders.size(), 0);
+    }
+
+    /** A key keeps its first payment, or else its first refusal. One whose transactions all expired stays free. */
+    private Optional<KeyedNote> noteOf(OldJournal.Signed signed, OldJournal journal, LogImport into) {
+        var names = new ApplicationKeys(secret);
+        List<OldOutcome> ended = into.outcomes(
+                journal, signed.transactions().stream().map(Transaction::key).toList());
+        return ended.stream()
+                .filter(one -> one.outcome().isPresent())
+                .max(Comparator.comparing(OldOutcome::settled))
+                .map(kept -> {
+                    TransactionBody body =
+                            signed.transactions().get(ended.indexOf(kept)).body();
+                    return new KeyedNote(
+                            names.key(signed.key()),
+                            names.request(body.origin(), body.operations(), body.reference()),
+                            kept.asNote());
+                });
     }
 
     @Override

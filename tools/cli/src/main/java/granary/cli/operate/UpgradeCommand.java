@@ -23,7 +23,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** The {@code upgrade} command puts on the ledger the keys, files and runs that a member paid under release 0.2. */
 @Command(
@@ -34,6 +36,16 @@ import picocli.CommandLine.Command;
                     + " and can be killed and repeated."
         })
 public final class UpgradeCommand extends BaseCommand implements Callable<Integer> {
+    @Option(
+            names = "--java-journals",
+            arity = "0..*",
+            paramLabel = "FOLDER",
+            description =
+                    "Import instead the PaymentJournals of all the member's Java programs, and let KeyedPayer pay."
+                            + " Name none if they kept none.")
+    @Nullable
+    List<Path> javaJournals;
+
     @Override
     public Integer call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
@@ -44,6 +56,12 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
             try (var session = new ClientSession(ledger, ledger.defaultMember());
                     var runtime = new ClientRuntime(1);
                     Upgrade upgrade = begin(ledger, session, runtime, common::progress)) {
+                if (javaJournals != null) {
+                    report(
+                            upgrade.importApplications(javaJournals),
+                            "Imported %d journals of Java programs.".formatted(javaJournals.size()));
+                    return ExitCode.DONE;
+                }
                 // Any node may have kept an old transaction back, so its whole window must pass.
                 Timing timing = ledger.genesis().timing();
                 Upgrade.Summary done = upgrade.run(
