@@ -1,6 +1,7 @@
 package granary.gateway;
 
 import granary.backoffice.files.FileLog;
+import granary.backoffice.iso20022.IbanFile;
 import granary.backoffice.iso20022.IbanTable;
 import granary.client.GranaryClient;
 import granary.client.file.HandoverFile;
@@ -225,7 +226,7 @@ public final class Gateway implements AutoCloseable {
             Revocations revocations) {
         var accounts = new AccountCache(services.client());
         var scales = new AssetScaleCache(services.client(), accounts);
-        Supplier<IbanTable> ibans = () -> IbanTable.read(config.ibans());
+        Supplier<IbanTable> ibans = new IbanFile(config.ibans())::read;
         return List.of(
                 new AboutRoutes(
                         services,

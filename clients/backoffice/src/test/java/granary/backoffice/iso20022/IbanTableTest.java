@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,5 +39,18 @@ class IbanTableTest {
 
     private IbanTable read(String text) throws IOException {
         return IbanTable.read(Files.writeString(dir.resolve(IbanTable.FILE), text));
+    }
+
+    @Test
+    void requestsShareOneTableUntilItsFileChanges() throws IOException {
+        Path path = dir.resolve("shared.csv");
+        var file = new IbanFile(path);
+        assertThat(file.read().accounts()).isEmpty();
+
+        FileTime first = Files.getLastModifiedTime(Files.writeString(path, "DE021001,1"));
+        assertThat(file.read()).isSameAs(file.read());
+
+        Files.setLastModifiedTime(Files.writeString(path, "DE021001,2"), first);
+        assertThat(file.read().accounts()).containsEntry("DE021001", 2L);
     }
 }
