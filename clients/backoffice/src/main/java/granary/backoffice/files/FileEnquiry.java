@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Says what became of a message id or of a debtor's end-to-end id, and cancels what of either is unused. It never pays.
@@ -84,7 +83,8 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
         return stateOf(debtor, endToEndId, usesIn(answers).getFirst());
     }
 
-    private MessageState messageIn(KeyView view, String messageId) {
+    private MessageState messageIn(KeyView growing, String messageId) {
+        KeyView view = growing.exact();
         Optional<KeyUse> used = log.message(view, messageId);
         if (used.isEmpty()) {
             return new MessageState(messageId, KeyState.UNUSED, List.of(), view.height());
@@ -101,9 +101,7 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
                 messageId,
                 FileRecord.of(message) instanceof Opened ? KeyState.USED : KeyState.CANCELLED,
                 statuses,
-                Stream.concat(Stream.of(message), items.stream().flatMap(Optional::stream))
-                        .mapToLong(KeyUse::height)
-                        .reduce(view.height(), Math::max));
+                view.height());
     }
 
     private void admit(KeyUse message) {

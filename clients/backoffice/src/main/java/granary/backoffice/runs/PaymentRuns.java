@@ -100,7 +100,7 @@ public final class PaymentRuns {
     }
 
     private RunStatus status(String name, KeyView view) {
-        return RunStatus.read(name, outline(name, view), view);
+        return RunStatus.read(name, outline(name, view.exact()), view.exact());
     }
 
     private RunOutline outline(String name, KeyView view) {

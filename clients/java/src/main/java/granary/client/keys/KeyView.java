@@ -9,16 +9,27 @@ import java.util.Optional;
 public final class KeyView {
     private final KeyCache cache;
     private final KeyCursor cursor;
+    private final long lastHeightShown;
 
     KeyView(KeyCache cache) {
+        this(cache, cache.cursor(), Long.MAX_VALUE);
+    }
+
+    private KeyView(KeyCache cache, KeyCursor cursor, long lastHeightShown) {
         this.cache = cache;
-        cursor = cache.cursor();
+        this.cursor = cursor;
+        this.lastHeightShown = lastHeightShown;
+    }
+
+    /** Returns this view without any later uses, for an answer that must be true at its height. */
+    public KeyView exact() {
+        return new KeyView(cache, cursor, height());
     }
 
     /** Returns the key's one use, if it had been used. Throws a {@link TradeException} if the cache must be rebuilt. */
     public Optional<KeyUse> find(PaymentKey key) {
         try {
-            return cache.find(key);
+            return cache.find(key).filter(use -> use.height() <= lastHeightShown);
         } catch (RuntimeException e) {
             throw new TradeException(
                     TradeException.Reason.UNANSWERED,

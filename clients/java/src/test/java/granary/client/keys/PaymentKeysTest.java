@@ -84,6 +84,17 @@ class PaymentKeysTest {
     }
 
     @Test
+    void anExactViewGainsNoLaterUse() {
+        try (var payer = open("payer")) {
+            KeyView before = payer.view(patience());
+            pay(payer, INVOICE);
+
+            assertThat(payer.view(patience()).exact().find(INVOICE)).isPresent();
+            assertThat(before.exact().find(INVOICE)).isEmpty();
+        }
+    }
+
+    @Test
     void aRestartReadsOnlyWhatItHasMissed() {
         ledger.fill(keys(0, 30_000));
         try (var payer = open("cache")) {
