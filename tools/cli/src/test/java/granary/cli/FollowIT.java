@@ -274,6 +274,44 @@ class FollowIT extends GatewayFixture {
         }
     }
 
+    /** A restore makes the grants last. The trigger stands for a pooler, which keeps no named statement. */
+    @Test
+    void aRunningFollowerWaitsForItsGrantsAndNamesNoStatement() throws Exception {
+        postgres.query("postgres", "CREATE DATABASE granted");
+        String follow = "follow " + postgres.url("granted") + " --member 17";
+        String grant = "GRANT ALL ON granary_feeds, granary_entries TO guest";
+        terminal.run("%s --catch-up", follow).done();
+        postgres.query("granted", """
+            CREATE TABLE pages (named bigint);
+            CREATE FUNCTION note() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+                AS 'BEGIN INSERT INTO pages SELECT count(*) FROM pg_prepared_statements; RETURN NULL; END';
+            CREATE TRIGGER note AFTER UPDATE ON granary_feeds FOR EACH ROW EXECUTE FUNCTION note();
+            CREATE ROLE guest LOGIN;
+            """ + grant);
+        Process follower = terminal.start(follow.replace("user=granary", "user=guest"));
+        try {
+            awaitRow(follower, "SELECT 1 FROM pages OFFSET 6");
+            assertThat(postgres.query("granted", "SELECT max(named) FROM pages"))
+                    .containsExactly("0");
+
+            String session = postgres.query("granted", "SELECT pid FROM pg_stat_activity WHERE usename = 'guest'")
+                    .getFirst();
+            postgres.query("granted", "REVOKE ALL ON granary_feeds, granary_entries FROM guest");
+            awaitRow(follower, "SELECT 1 WHERE %s NOT IN (SELECT pid FROM pg_stat_activity)".formatted(session));
+            postgres.query("granted", "DELETE FROM pages; " + grant);
+            awaitRow(follower, "SELECT 1 FROM pages");
+        } finally {
+            follower.destroyForcibly();
+        }
+    }
+
+    private void awaitRow(Process follower, String query) throws SQLException {
+        while (postgres.query("granted", query).isEmpty()) {
+            assertThat(follower.isAlive()).as("the follower runs").isTrue();
+            pause();
+        }
+    }
+
     @Test
     void mistakesAreToldFromOutages() throws SQLException {
         postgres.query("postgres", "CREATE DATABASE forms");

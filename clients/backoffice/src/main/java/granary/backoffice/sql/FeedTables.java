@@ -74,6 +74,9 @@ final class FeedTables implements AutoCloseable {
         var settings = new Properties();
         PGProperty.APPLICATION_NAME.set(settings, "granary follow");
         PGProperty.SOCKET_TIMEOUT.set(settings, SILENCE_SECONDS);
+        // Behind a pooler in transaction mode, a statement's name may be unknown to the next server connection, or
+        // taken.
+        PGProperty.PREPARE_THRESHOLD.set(settings, 0);
         connection = url.connect(settings);
         network = genesis.network().toString();
         this.member = member;
