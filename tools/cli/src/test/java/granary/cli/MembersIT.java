@@ -80,7 +80,7 @@ class MembersIT {
             long own = aLaterMembersGatewayOpensItsNextAccount(orchard);
             granary.run("transfer --from %d --to %d --amount 50", FIRST_ACCOUNT, own)
                     .done();
-            Files.writeString(orchard.dir().resolve("a.csv"), "from,to,amount,asset\n" + own + ",191,3,UNIT@0\n");
+            Files.writeString(orchard.dir().resolve("a.csv"), "from,to,amount,asset\n'" + own + ",191,3,UNIT@0\n");
             orchard.run("pay ~/a.csv").done();
             JsonNode paid;
             try (var gateway = new GatewayCaller(url, token)) {

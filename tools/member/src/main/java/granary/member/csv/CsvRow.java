@@ -4,11 +4,15 @@ import granary.client.trade.SafeText;
 import granary.protocol.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One row of a CSV file. A column that the file lacks reads as empty. */
 public record CsvRow(long line, char separator, List<String> columns, List<String> cells) {
-    private static final Pattern WHOLE = Pattern.compile("[0-9]{1,16}");
+    private static final Pattern WHOLE = Pattern.compile("'?([0-9]{1,16})");
+
+    /** A spreadsheet keeps 15 digits of a number, and writes a zero for the next. It leaves text with an apostrophe alone. */
+    private static final Pattern ROUNDED = Pattern.compile("[1-9][0-9]{14}0");
 
     public String text(String column) {
         int index = columns.indexOf(column);
@@ -17,11 +21,18 @@ public record CsvRow(long line, char separator, List<String> columns, List<Strin
 
     public long number(String column) {
         String text = text(column);
-        if (!WHOLE.matcher(text).matches()) {
+        Matcher whole = WHOLE.matcher(text);
+        if (!whole.matches()) {
             throw new MalformedException("%s under \"%s\" is not a whole number of at most 16 digits"
                     .formatted(SafeText.quoted(text), column));
         }
-        return Long.parseLong(text);
+        if (ROUNDED.matcher(text).matches()) {
+            throw new MalformedException(
+                    ("%s under \"%s\" may have lost its last digit in a spreadsheet, which keeps only 15."
+                                    + " Look it up. If it does end in 0, the file must have it as '%s")
+                            .formatted(text, column, text));
+        }
+        return Long.parseLong(whole.group(1));
     }
 
     public int smallNumber(String column) {

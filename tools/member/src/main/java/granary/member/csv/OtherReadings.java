@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  */
 record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
     private static final Pattern SPACES = Pattern.compile("\\h+");
-    private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9][0-9.'\u2019\\h]*");
+    private static final Pattern NUMBER = Pattern.compile("[-+']?[0-9][0-9.'\u2019\\h]*");
 
     /** Thousands, also in the Indian way and with a sign or a currency after them, or else cents after a comma. */
     private static final Pattern USUAL_AMOUNT = Pattern.compile(

@@ -117,6 +117,16 @@ class CsvTableTest {
     }
 
     @Test
+    void aNumberThatASpreadsheetMayHaveRoundedIsRefusedUnlessItIsText() throws IOException {
+        assertThat(read("to,amount\n5295247999369220,1\n"))
+                .singleElement()
+                .asString()
+                .contains("line 2", "last digit");
+        assertThat(read("to,amount\n'5295247999369220,1\n5295247999369227,1\n529524799936920,1\n"))
+                .containsExactly("5295247999369220 1.000 ", "5295247999369227 1.000 ", "529524799936920 1.000 ");
+    }
+
+    @Test
     void aFaultOfTheHeaderIsNamed() throws IOException {
         assertThat(read("to,amount,Remarks\n").getFirst()).contains("\"remarks\" is unknown");
         assertThat(read("to;reference\n").getFirst()).contains("\"amount\" is missing");
