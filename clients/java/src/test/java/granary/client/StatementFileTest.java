@@ -1,6 +1,7 @@
 package granary.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.file.FileKind;
 import granary.client.file.FileVerdict;
@@ -106,8 +107,11 @@ class StatementFileTest {
                 .isEqualTo(new FileVerdict.NotGenuine<>(
                         "\"entries[2].amount\" is \"-23.45\", but the proof shows \"-123.45\""));
         assertThat(StatementFile.check(file.toCsv().replace("-123.45", "-23.45"), VERIFIER))
-                .isEqualTo(new FileVerdict.NotGenuine<>(
-                        "in line 5, amount is \"-23.45\", but the proof shows \"-123.45\""));
+                .isEqualTo(
+                        new FileVerdict.NotGenuine<>("in line 5, amount is \"-23.45\", but the proof shows \"-123.45\""
+                                + ". If a spreadsheet has saved it, verify the original"));
+        assertThatThrownBy(() -> StatementFile.check(file.toCsv().replace(',', ';'), VERIFIER))
+                .hasMessageContainingAll("separators", "spreadsheet");
         assertThat(isGenuine(file.toJson(GENESIS).replace("\"scale\" : 2", "\"scale\" : 0")))
                 .isFalse();
     }

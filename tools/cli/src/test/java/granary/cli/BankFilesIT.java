@@ -265,6 +265,7 @@ class BankFilesIT extends GatewayFixture {
         assertThat(paid.all("//Ntry[2]//Refs/AcctSvcrRef")).isEqualTo(report.all("//AcctSvcrRef"));
         assertThat(received.all("//Acct/Id/IBAN | //Acct/Ccy")).containsExactly("DE02100100100006820101", "USD");
         assertThat(received.all("//EndToEndId")).containsExactly("T-1", "T-2", "no ? XML", "NOTPROVIDED");
+        assertThat(received.all("//AddtlNtryInf")).isEqualTo(received.all("//Ustrd"));
         assertThat(received.all("//Ustrd")).containsExactly("Blé & <orge>", "é".repeat(66) + "+", "no ? XML");
         assertThat(received.all("//DbtrAcct/Id/Othr/Id")).hasSize(4).containsOnly(Long.toString(payer));
     }

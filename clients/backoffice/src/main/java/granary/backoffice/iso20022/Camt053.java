@@ -151,7 +151,10 @@ public final class Camt053 implements XmlDocument {
                         element(isCredit(entry) ? "DbtrAcct" : "CdtrAcct", accountId(entry.counterparty())))
                 + (remittance.isEmpty() ? "" : element("RmtInf", element("Ustrd", remittance)))
                 + "<RltdDts><AccptncDtTm>" + moment.time + "</AccptncDtTm></RltdDts>"
-                + "</TxDtls></NtryDtls></Ntry>\n";
+                + "</TxDtls></NtryDtls>"
+                // AqBanking, which GnuCash imports with, takes an entry's text only from here.
+                + (remittance.isEmpty() ? "" : element("AddtlNtryInf", remittance))
+                + "</Ntry>\n";
     }
 
     /**

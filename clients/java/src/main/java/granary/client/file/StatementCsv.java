@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -42,9 +43,22 @@ final class StatementCsv {
 
     private static final int DIGITS_PER_CELL = 32_000;
 
+    private static final Pattern RESAVED_HEADER = Pattern.compile("(?i)[^{<]{0,1000}body.hash");
+
+    static final String ADVICE = ". If a spreadsheet has saved it, verify the original";
+
     private StatementCsv() {}
 
+    /** Also recognises one that a spreadsheet has saved again, so that its reader can be told what is wrong. */
     static boolean isOne(String text) {
+        return hasOwnStart(text) || RESAVED_HEADER.matcher(text).lookingAt();
+    }
+
+    static void requireOwnStart(String text) {
+        MalformedException.require(hasOwnStart(text), "a statement's header or separators have been changed" + ADVICE);
+    }
+
+    private static boolean hasOwnStart(String text) {
         return text.startsWith("row,") || text.startsWith(BYTE_ORDER_MARK + "row,");
     }
 

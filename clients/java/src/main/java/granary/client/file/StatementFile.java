@@ -23,6 +23,7 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
     /** Verifies offline. Throws {@link MalformedException} only if the text is neither our CSV nor a JSON object. */
     public static FileVerdict<StatementFile> check(String text, Verifier verifier) {
         if (StatementCsv.isOne(text)) {
+            StatementCsv.requireOwnStart(text);
             try {
                 StatementFile file = verified(
                         StatementCsv.proofIn(text),
@@ -30,7 +31,7 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
                 StatementCsv.compare(text, file.toCsv());
                 return new FileVerdict.Genuine<>(file);
             } catch (MalformedException e) {
-                return new FileVerdict.NotGenuine<>(String.valueOf(e.getMessage()));
+                return new FileVerdict.NotGenuine<>(e.getMessage() + StatementCsv.ADVICE);
             }
         }
         return ProofJson.check(

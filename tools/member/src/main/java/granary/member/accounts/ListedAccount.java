@@ -2,6 +2,7 @@ package granary.member.accounts;
 
 import granary.client.trade.Amounts;
 import granary.client.trade.PublicKeyCheck;
+import granary.client.trade.SafeText;
 import granary.member.csv.BadRows;
 import granary.member.csv.CsvRow;
 import granary.member.csv.CsvTable;
@@ -44,9 +45,13 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
 
     public ListedAccount {
         requireSerial(serial);
-        MalformedException.require(
-                ASSET.matcher(asset).matches(), "write an asset of your own as USD, and another's as USD@MEMBER");
-        MalformedException.require(DECIMAL.matcher(balance).matches(), "write a balance like 0, 1250 or 12.50");
+        if (!ASSET.matcher(asset).matches()) {
+            throw new MalformedException(
+                    "write an asset of your own as USD, and another's as USD@MEMBER, not " + SafeText.quoted(asset));
+        }
+        if (!DECIMAL.matcher(balance).matches()) {
+            throw new MalformedException("write a balance like 0, 1250 or 12.50, not " + SafeText.quoted(balance));
+        }
     }
 
     /**

@@ -1,5 +1,6 @@
 package granary.member.accounts;
 
+import granary.client.trade.SafeText;
 import granary.member.csv.BadRows;
 import granary.member.csv.CsvRow;
 import granary.member.csv.CsvTable;
@@ -78,12 +79,21 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                 row.text("currency").isEmpty() != row.text("commodity").isEmpty(),
                 "give either a currency, or a commodity with its grade, crop_year and measure");
         return row.text("commodity").isEmpty()
-                ? new Goods.Currency(row.text("currency"), row.smallNumber("scale"))
+                ? new Goods.Currency(name(row, "currency"), row.smallNumber("scale"))
                 : new Goods.Grain(
-                        row.text("commodity"),
-                        row.text("grade"),
+                        name(row, "commodity"),
+                        name(row, "grade"),
                         row.smallNumber("crop_year"),
-                        row.text("measure"),
+                        name(row, "measure"),
                         row.smallNumber("scale"));
+    }
+
+    /** A spreadsheet's no-break space looks like a space, so the message must show it. */
+    private static String name(CsvRow row, String column) {
+        String name = row.text(column);
+        MalformedException.require(
+                name.matches("[ -~]*"),
+                "%s under \"%s\" may have only plain ASCII characters".formatted(SafeText.quoted(name), column));
+        return name;
     }
 }
