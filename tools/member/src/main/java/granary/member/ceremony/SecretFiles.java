@@ -37,9 +37,14 @@ final class SecretFiles {
         return new SetupException(folder + " exists already, and may hold keys or data. Name a new folder");
     }
 
+    /**
+     * A read-only mount passes whatever its mode, which is 1777 for a Kubernetes secret. Nobody can put a file there, and
+     * each key's own mode is checked when it is read.
+     */
     static void requirePrivate(Path folder) {
         try {
-            if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(folder))) {
+            if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(folder))
+                    && !Files.getFileStore(folder).isReadOnly()) {
                 throw new SetupException(
                         "%s is open to others than its owner. Run: chmod 700 %s".formatted(folder, folder));
             }

@@ -1,6 +1,7 @@
 package granary.member.ceremony;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.custody.KeyProtection;
@@ -25,6 +26,8 @@ import granary.runtime.SetupException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -374,6 +377,21 @@ class CeremonyTest {
         Files.setPosixFilePermissions(bank.dir(), PosixFilePermissions.fromString("rwxr-x---"));
 
         assertThatThrownBy(() -> MemberFolder.open(bank.dir())).hasMessageContaining("chmod 700");
+    }
+
+    @Test
+    void aFolderThatNobodyCanWriteToMayHaveAnyMode() throws IOException {
+        Path image = root.resolve("secret.zip");
+        try (FileSystem writable =
+                FileSystems.newFileSystem(image, Map.of("create", true, "enablePosixFileAttributes", true))) {
+            Path secret = Files.createDirectory(writable.getPath("secret"));
+            Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rwxrwxrwx"));
+            assertThatThrownBy(() -> SecretFiles.requirePrivate(secret)).hasMessageContaining("chmod 700");
+        }
+        try (FileSystem mounted =
+                FileSystems.newFileSystem(image, Map.of("accessMode", "readOnly", "enablePosixFileAttributes", true))) {
+            assertThatNoException().isThrownBy(() -> SecretFiles.requirePrivate(mounted.getPath("secret")));
+        }
     }
 
     private MemberFolder member(String network, String name, String accounts) throws IOException {
