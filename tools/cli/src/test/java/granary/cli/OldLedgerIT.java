@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import granary.cli.terminal.ExitCode;
 import granary.testkit.Slow;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,6 +37,7 @@ class OldLedgerIT {
             assertThat(second.up().at("/nodes/0/address")).isNotEqualTo(nodes.at("/0/address"));
             second.assertNothingHasMoved();
             assertOldProofsVerify(second);
+            assertAnyMemberCanImportAccounts(second);
 
             first.granary.offline("down").done();
             first.up();
@@ -49,6 +51,17 @@ class OldLedgerIT {
             Terminal.Ended verified = ledger.granary.offline("verify %s --genesis ~/genesis.json", proof);
             assertThat(verified.exitCode()).as(verified.out() + verified.err()).isEqualTo(ExitCode.DONE);
         });
+    }
+
+    private static void assertAnyMemberCanImportAccounts(OldLedger ledger) throws IOException {
+        Files.writeString(ledger.granary.dir().resolve("new.csv"), "serial,asset,balance\n1000,UNIT@0,0\n");
+
+        assertThat(ledger.granary
+                        .run("account import ~/new.csv --member 3")
+                        .done()
+                        .get("imported")
+                        .asInt())
+                .isOne();
     }
 
     /** Account 220 is the farm's, which got 8,900.00 in the trade. */

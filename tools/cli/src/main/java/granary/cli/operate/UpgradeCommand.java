@@ -5,6 +5,7 @@ import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.runs.OldRuns;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
+import granary.cli.folder.MemberUpgrade;
 import granary.cli.settle.OldImports;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
@@ -12,9 +13,7 @@ import granary.client.upgrade.OldPayer;
 import granary.client.upgrade.Upgrade;
 import granary.gateway.GatewayConfig;
 import granary.gateway.keys.OldGateway;
-import granary.gateway.watch.TransactionArchive;
 import granary.protocol.genesis.Timing;
-import granary.protocol.keys.KeyLog;
 import granary.runtime.ClientRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +54,8 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
             }
             try (var session = new ClientSession(ledger, ledger.defaultMember());
                     var runtime = new ClientRuntime(1);
-                    Upgrade upgrade = begin(ledger, session, runtime, common::progress)) {
+                    Upgrade upgrade =
+                            MemberUpgrade.begin(ledger, ledger.defaultMember(), session, runtime, common::progress)) {
                 if (javaJournals != null) {
                     report(
                             upgrade.importApplications(javaJournals),
@@ -77,26 +77,8 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
         }
     }
 
-    /**
-     * Upgrades a local network's payers, unless that has been done. All its processes have been restarted, so an old
-     * transaction can be left only in a batch that had been cut.
-     */
     static void onLocalNetwork(LedgerAccess ledger, Consumer<String> progress) {
-        if (!ledger.genesis().predatesPaymentKeys()) {
-            return;
-        }
-        try (var session = new ClientSession(ledger, ledger.defaultMember());
-                var runtime = new ClientRuntime(1);
-                Upgrade upgrade = begin(ledger, session, runtime, progress)) {
-            if (!upgrade.isDone()) {
-                progress.accept("Upgrading the gateway and 'pay' from release 0.2.");
-                Timing timing = ledger.genesis().timing();
-                var _ = upgrade.run(
-                        ledger.dir(),
-                        payers(ledger.dir()),
-                        Duration.ofMillis(timing.batchLifetimeMillis() + timing.idSkewMillis()));
-            }
-        }
+        MemberUpgrade.onLocalNetwork(ledger, ledger.defaultMember(), () -> payers(ledger.dir()), progress);
     }
 
     private static List<OldPayer> payers(Path dir) {
@@ -106,18 +88,6 @@ public final class UpgradeCommand extends BaseCommand implements Callable<Intege
                 new OldRuns(),
                 new OldImports(),
                 new OldFilePayer(gateway.fileJournal(), IbanTable.read(gateway.ibans())));
-    }
-
-    private static Upgrade begin(
-            LedgerAccess ledger, ClientSession session, ClientRuntime runtime, Consumer<String> progress) {
-        int member = ledger.defaultMember();
-        var archive = new TransactionArchive(runtime, session.client()::directory, ledger.clientKey(member));
-        return new Upgrade(
-                ledger.dir().resolve(ClientSession.KEY_CACHE),
-                session.client(),
-                (height, wanted, timeLeft) -> archive.fetch(height, wanted, timeLeft, _ -> {}),
-                ledger.claimant(member, KeyLog.REQUESTS),
-                progress);
     }
 
     private void report(Upgrade.Summary done, String inWords) {

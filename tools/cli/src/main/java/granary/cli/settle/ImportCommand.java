@@ -5,9 +5,11 @@ import granary.cli.ending.Ending;
 import granary.cli.ending.RepeatableCommand;
 import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.ClientSession;
+import granary.cli.folder.DemoLedgerAccess;
 import granary.cli.folder.KeyNames;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberOption;
+import granary.cli.folder.MemberUpgrade;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ProgressPrinter;
 import granary.cli.terminal.TimeoutOption;
@@ -89,6 +91,10 @@ final class ImportCommand extends BaseCommand implements RepeatableCommand {
 
     private Ending run(LedgerAccess ledger, ClientSession session) {
         int self = member.orSelf(ledger);
+        if (ledger instanceof DemoLedgerAccess && self != ledger.defaultMember()) {
+            // 'up' upgrades only the member that pays. Any other can have used the folder only to import accounts.
+            MemberUpgrade.onLocalNetwork(ledger, self, () -> List.of(new OldImports()), common::progress);
+        }
         var log =
                 new RunLog(session.paymentKeys(KeyLog.RUNS, timeout.duration(), common::progress), timeout.duration());
         var keys = new ImportKeys(ledger.paymentSecret(self));
