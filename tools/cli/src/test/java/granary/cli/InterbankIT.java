@@ -304,6 +304,29 @@ class InterbankIT extends GatewayFixture {
     }
 
     @Test
+    void anOfferedRouteNeverPaysOutOfThePayersOwnAccount() throws IOException {
+        south.offerRouteTo(north);
+        long theirsWithUs = north.open(north.asset, "");
+        long ourStock = north.open(south.asset, "");
+        south.terminal
+                .run("transfer --from %d --to %d --amount 900.00 --asset %s", south.customer, ourStock, south.asset)
+                .done();
+
+        Terminal.Ended offered = north.addRoute(theirsWithUs, ourStock, south.url());
+        Path routes = new RouteFile(north.terminal.dir()).path();
+        Files.writeString(
+                routes,
+                Files.readString(routes)
+                        .replaceFirst("\"in\" : \\d+", "\"in\" : " + theirsWithUs)
+                        .replaceFirst("\"out\" : \\d+", "\"out\" : " + ourStock));
+        Terminal.Ended byAnOlderRoute = north.pay(south.customer, "900.00", "");
+
+        assertThat(balances(north.customer, ourStock)).containsExactly("1000.00", "900.00");
+        assertThat(byAnOlderRoute.err()).contains("shares a key with the route");
+        offered.wasBadInput("account " + ourStock, "your own");
+    }
+
+    @Test
     void aPaymentThatEitherLegCannotMakeMovesNothing() throws IOException {
         south.offerRouteTo(north);
         long poor = north.funded(north.asset, "", "1.00");

@@ -130,6 +130,12 @@ public final class PaymentRouter {
         return SharedSigning.signGroups(proofBundle.genesis(), bodies, routes::carrying, group -> {
             TransactionBody first = group.getFirst();
             var signers = new ArrayList<>(payersOf.apply(first));
+            routes.carrying(first)
+                    .filter(route -> route.gateway().isPresent())
+                    .ifPresent(route -> route.requireSeparateFrom(
+                            first.origin(),
+                            signers.stream().map(Signer::publicKey).toList(),
+                            proofBundle));
             for (PublicKey key :
                     first.signers().subList(signers.size(), first.signers().size())) {
                 signers.add(ownersSigner(routes.carrying(first).orElseThrow(), key, group, timeLeft));

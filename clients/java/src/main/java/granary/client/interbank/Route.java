@@ -1,14 +1,18 @@
 package granary.client.interbank;
 
+import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.client.trade.TradeException.Reason;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.TransactionBody;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,15 +25,20 @@ import java.util.Optional;
  * @param gateway the owner's gateway, which signs for {@code out}. There is none if the keys are at hand
  */
 public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteGateway> gateway) {
-    /** Checks the accounts, and takes the assets from them. */
-    public static Route of(long in, long out, Optional<RouteGateway> gateway, ProofBundle proofBundle) {
+    /** Checks the accounts for the owner of this wallet, who is to pay by the route, and takes the assets from them. */
+    public static Route of(long in, long out, Optional<RouteGateway> gateway, ProofBundle proofBundle, Wallet wallet) {
         AssetId from = proofBundle.account(in).asset();
         AssetId to = proofBundle.account(out).asset();
         if (from.equals(to)) {
             throw new TradeException(Reason.WRONG_ASSET, "both accounts hold " + from + ", which needs no route");
         }
         var route = new Route(in, from, out, to, gateway);
-        route.requireUsable(proofBundle);
+        Account paidOut = route.requireUsable(proofBundle);
+        if (gateway.isPresent() && !wallet.signersFor(paidOut).isEmpty()) {
+            throw route.unusable(
+                    "is no other bank's: this folder has a key of account %d, so it would pay out of your own money"
+                            .formatted(out));
+        }
         return route;
     }
 
@@ -74,6 +83,18 @@ public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteG
             }
         }
         return paidOut;
+    }
+
+    /**
+     * A signature covers both legs. So between two banks, a key that signs for both the payer and the route would make
+     * whichever of them has it pay for the other.
+     */
+    void requireSeparateFrom(long payer, Collection<PublicKey> payersKeys, ProofBundle proofBundle) {
+        if (!Collections.disjoint(payersKeys, proofBundle.account(out).keys().keys())) {
+            throw new TradeException(
+                    Reason.NO_ROUTE,
+                    "account %d shares a key with the route, so it cannot pay by this request".formatted(payer));
+        }
     }
 
     TradeException unusable(String reason) {

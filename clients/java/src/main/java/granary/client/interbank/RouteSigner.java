@@ -57,14 +57,9 @@ public final class RouteSigner {
         if (body.id().opensMillis(proofBundle.genesis().timing()) > nowMillis) {
             throw declined("the payment's window has not opened yet");
         }
-        // A signature covers both legs, so if the route's keys also governed the paying account, the owner would pay
-        // for the caller. An account that does not exist yet could be opened under them, so the look-up throws for
-        // that.
+        // An account that does not exist yet could be opened under the route's keys, so the look-up throws for that.
         Keyring payersKeys = proofBundle.account(payment.from()).keys();
-        if (payersKeys.keys().stream().anyMatch(out.keys().keys()::contains)) {
-            throw declined("account %d shares a key with the route, so it cannot pay by this request"
-                    .formatted(payment.from()));
-        }
+        route.requireSeparateFrom(payment.from(), payersKeys.keys(), proofBundle);
         // Every key that a body names must sign it. So this body cannot run without the consent of whoever has the
         // paying account now, even if that account is then put under the route's key.
         if (!payersKeys.isSatisfiedBy(body.signers())) {

@@ -1,5 +1,7 @@
 package granary.cli.settle;
 
+import granary.cli.folder.ClientSession;
+import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.ReadOnlyCall;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
@@ -76,11 +78,16 @@ public final class RouteCommand extends BaseCommand {
         @Override
         public Integer call() {
             Optional<RouteGateway> signer = signer();
-            return ReadOnlyCall.run(common, timeout, proofBundle -> {
-                RouteTable routes = new RouteFile(common.dir()).read().with(Route.of(in, out, signer, proofBundle));
+            try (LedgerAccess ledger = LedgerAccess.open(common.dir());
+                    var session = new ClientSession(ledger, ledger.defaultMember())) {
+                ProofBundle proofBundle = session.proofBundle(timeout.deadline());
+                RouteTable routes = new RouteFile(common.dir())
+                        .read()
+                        .with(Route.of(in, out, signer, proofBundle, ledger.wallet()));
                 write(common, routes);
                 show(common, routes, proofBundle);
-            });
+                return ExitCode.DONE;
+            }
         }
 
         private Optional<RouteGateway> signer() {
