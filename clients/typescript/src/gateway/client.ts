@@ -25,7 +25,7 @@ import { type Period, statementIn } from './statement-reply.ts';
 const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
-const MAX_SCALES_KEPT = 100_000;
+const MAX_PAYERS_KEPT = 100_000;
 const QUIET_FEED_PAUSE_MILLIS = 100;
 /** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
 const MAX_SEAL_AGE_MILLIS = 30_000;
@@ -36,12 +36,19 @@ export interface ClientOptions {
   readonly gateway: string | URL;
   /** From the gateway's operator, unless it has opened reading. To submit, it must have been made with `--may send`. */
   readonly token?: string;
+  /** The number of the gateway's member, whose payment keys are meant. Without it, the first `transfer` shows that. */
+  readonly member?: number;
   /** Keeps the floor across restarts. Without one it lasts as long as the client. */
   readonly floor?: FloorStore;
   /** Carries every request, such as through a proxy. Without it Node uses its `http`, which is several times faster. */
   readonly fetch?: typeof fetch;
   /** Unix milliseconds, by which a seal is judged too old. */
   readonly now?: () => number;
+}
+
+interface Payer {
+  readonly scale: number;
+  readonly manager: number;
 }
 
 export interface CallOptions {
@@ -62,13 +69,15 @@ export class GranaryClient {
   readonly #link: Link;
   readonly #floor: Floor;
   readonly #now: () => number;
-  readonly #scales = new Map<bigint, number>();
+  readonly #payers = new Map<bigint, Payer>();
+  #member: number | undefined;
 
   constructor(options: ClientOptions) {
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
+    this.#member = options.member;
   }
 
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
@@ -106,25 +115,32 @@ export class GranaryClient {
   async transfer(key: string, order: TransferOrder, options?: CallOptions): Promise<KeyedAnswer> {
     wellFormed(/^[ -~]{1,255}$/.test(key), 'a payment key has 1 to 255 ASCII characters');
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    return this.#keyed(options, async (signal) => {
-      const amount = formatAmount(order.amount, await this.#scaleOf(order.from, { ...options, signal }));
+    const answer = await this.#keyed(options, async (signal) => {
+      const { scale, manager } = await this.#payer(order.from, { ...options, signal });
+      const amount = formatAmount(order.amount, scale);
       const { from, to, reference } = order;
       return {
         about: `payment key ${key}`,
-        path: '/v1/transfers',
+        path: '/v1/transfers?voucher=true',
         headers: { 'Idempotency-Key': JSON.stringify(key) },
         body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, order),
+        believe: (reply) =>
+          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, payment: { order, manager } }),
       };
     });
+    if ('member' in answer) this.#member ??= answer.member;
+    return answer;
   }
 
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
   keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
     return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
-      path: `/v1/keys/${encodeURIComponent(key)}`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply),
+      // In a path, the keys "." and ".." would name a folder, however they were encoded.
+      path: /^\.\.?$/.test(key)
+        ? `/v1/keys?key=${key}&voucher=true`
+        : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member }),
     }));
   }
 
@@ -253,16 +269,17 @@ export class GranaryClient {
     }
   }
 
-  /** An account never changes its asset, nor an asset its scale. */
-  async #scaleOf(number: bigint, options: CallOptions): Promise<number> {
-    const known = this.#scales.get(number);
+  /** An account never changes its asset or its member, nor an asset its scale. */
+  async #payer(number: bigint, options: CallOptions): Promise<Payer> {
+    const known = this.#payers.get(number);
     if (known !== undefined) return known;
     const { value: account } = await this.account(number, options);
     const asset = account && (await this.asset(account.asset, options)).value;
-    wellFormed(asset !== undefined, `there is no account ${number}`);
-    if (this.#scales.size >= MAX_SCALES_KEPT) this.#scales.clear();
-    this.#scales.set(number, asset.goods.scale);
-    return asset.goods.scale;
+    wellFormed(account !== undefined && asset !== undefined, `there is no account ${number}`);
+    if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
+    const payer = { scale: asset.goods.scale, manager: account.member };
+    this.#payers.set(number, payer);
+    return payer;
   }
 
   async #record<K extends RecordKey>(key: K, about: string, path: string, options?: CallOptions) {

@@ -1,8 +1,11 @@
+import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { Transaction } from '../ledger/transaction.ts';
+import { usesId } from '../proof/receipt.ts';
 import { answerIn, type ProvenAnswer } from './answer.ts';
-import { proofIn, type Reply } from './link.ts';
+import { proofIn, type Reply, unprovable } from './link.ts';
+import { memberVouchingIn } from './voucher.ts';
 
 /** A payment for the gateway to sign. The amount is in minor units of the payer's asset. */
 export interface TransferOrder {
@@ -13,20 +16,59 @@ export interface TransferOrder {
 }
 
 export type KeyedAnswer =
-  | (ProvenAnswer & { readonly transaction: Transaction })
+  | (ProvenAnswer & { readonly transaction: Transaction; readonly member: number })
+  /** The key was cancelled or has lapsed, so nothing ran under it, and nothing ever will. */
+  | { readonly status: 'cancelled'; readonly member: number }
   /** Nothing is proven. Ask again under the same key. If the gateway gave a reason, it is the cause's `problem`. */
   | { readonly status: 'unknown'; readonly cause: Error };
 
-/** Returns the proven outcome of the transaction in a reply, which must make the order's payment and no other. */
-export function keyedAnswerIn(genesis: Genesis, reply: Reply, order?: TransferOrder): KeyedAnswer | undefined {
-  const bytes = proofIn((reply.result ?? reply) as Reply, 'transaction');
-  if (bytes === undefined) return undefined;
+/** What an answer must be about. Each member has keys of its own. */
+export interface KeyedQuestion {
+  readonly key: string;
+  /** The gateway's member, if that is known. */
+  readonly member: number | undefined;
+  /** The payment, and the member that manages its payer's account. */
+  readonly payment?: { readonly order: TransferOrder; readonly manager: number };
+}
+
+/** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
+export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
+  const result = (reply.result ?? reply) as Reply;
+  const bytes = proofIn(result, 'transaction');
+  if (bytes === undefined) return answerWithoutTransaction(genesis, result, asked);
   const transaction = Transaction.parse(bytes);
   const answer = answerIn(genesis, transaction.key, reply);
   if (answer === undefined) return undefined;
   transaction.verify(genesis);
-  holds(order === undefined || pays(transaction, order), 'wrong-subject', 'the transaction is another payment');
-  return { ...answer, transaction };
+  const isOrdered = asked.payment === undefined || pays(transaction, asked.payment.order);
+  holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
+  const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
+  const { origin, claim } = transaction.body;
+  const payerSigned =
+    origin === asked.payment?.order.from &&
+    (answer.status === 'settled' || (answer.status === 'refused' && usesId(answer.outcome)));
+  requirePayersMember(member, asked, answer.status, payerSigned && claim?.member === member);
+  return { ...answer, transaction, member };
+}
+
+function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
+  if (result.results !== undefined) throw unprovable("it says that the key is a bulk's, which has no one receipt");
+  if (result.voucher === undefined) return undefined;
+  if (result.body_hash !== undefined) throw unprovable("it no longer has the key's transaction");
+  const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
+  requirePayersMember(member, asked, 'cancelled', false);
+  return { status: 'cancelled', member };
+}
+
+/** Without being told, the client knows the payer's member as its account's manager, or by a claim that the payer signed. */
+function requirePayersMember(member: number, asked: KeyedQuestion, status: string, isNamedByPayer: boolean): void {
+  if (asked.member !== undefined) {
+    holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
+  } else if (asked.payment !== undefined && asked.payment.manager !== member && !isNamedByPayer) {
+    throw unprovable(
+      `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`,
+    );
+  }
 }
 
 /** A payment across banks has two legs, of which the first leaves the payer and the second reaches the payee. */

@@ -7,6 +7,7 @@ import { overFetch, type Transport, usualTransport } from './transport.ts';
 const MAX_REPLY_BYTES = 16 * 2 ** 20;
 const FIRST_PAUSE_MILLIS = 50;
 const LONGEST_PAUSE_MILLIS = 2000;
+const UNPROVABLE: Problem = { status: 200, code: 'unprovable' };
 
 /** A reply's fields, none of which is believed. */
 export type Reply = Readonly<Record<string, unknown>>;
@@ -98,7 +99,13 @@ export function proofIn(reply: Reply, name = 'proof'): Uint8Array | undefined {
   return fromBase64(field);
 }
 
+/** For a reply that may well be true, but that would prove no more if it were asked for again. */
+export function unprovable(reason: string): NoAnswerError {
+  return new NoAnswerError(reason, UNPROVABLE);
+}
+
 function isWorthRetrying(problem: Problem | undefined): boolean {
+  if (problem === UNPROVABLE) return false;
   return problem === undefined || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
 }
 

@@ -28,6 +28,7 @@ const STATEMENT_KINDS = {
   charter: 12,
   openingEcho: 15,
   adoption: 19,
+  keyVoucher: 20,
 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;

@@ -44,6 +44,11 @@ const LEAVE_THE_ID_UNUSED: readonly Outcome[] = [
   'key-taken',
 ];
 
+/** Only a transaction that its origin has signed uses the id. */
+export function usesId(outcome: Outcome): boolean {
+  return !LEAVE_THE_ID_UNUSED.includes(outcome);
+}
+
 export const Result = struct({ key: TransactionKey, outcome: Outcome });
 export const ProvenResult = struct({ result: Result, position: i32, path: Path });
 
@@ -79,7 +84,7 @@ export function checkReceipt(genesis: Genesis, key: TransactionKey, receipt: Rec
     shown.origin === key.origin &&
     shown.id === key.id &&
     shown.bodyHash !== key.bodyHash &&
-    !LEAVE_THE_ID_UNUSED.includes(outcome) &&
+    usesId(outcome) &&
     seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
   holds(isOfRival, 'wrong-subject', wrongSubject);
   trail?.('another transaction used this id, whose window has closed');

@@ -2,7 +2,19 @@ import assert from 'node:assert/strict';
 import { readFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { test } from 'node:test';
-import { GatewayLiedError, GranaryClient, NoAnswerError, writeReceiptFile } from '../../src/index.ts';
+import { toHex } from '../../src/codec/bytes.ts';
+import { KeyVoucher } from '../../src/gateway/voucher.ts';
+import {
+  GatewayLiedError,
+  GranaryClient,
+  NoAnswerError,
+  newTransactionId,
+  sign,
+  signerFromSeed,
+  toBase64,
+  writeReceiptFile,
+} from '../../src/index.ts';
+import { openDemo } from '../../src/node.ts';
 import { DIR, fileWith, GENESIS_FILE, gateway, genesis, granary, PATIENTLY } from './network.ts';
 
 const token = await readFile(join(DIR, 'gateway/token'), 'utf8');
@@ -36,4 +48,70 @@ test('the receipt of another payment is a lie', async () => {
   const answer = await newPayer(lying).transfer('typescript-new', { ...order, amount: 6n }, PATIENTLY);
 
   assert.ok('cause' in answer && answer.cause instanceof GatewayLiedError);
+});
+
+const call = async (path: string, init: RequestInit = {}) => {
+  const headers = { Authorization: `Bearer ${token.trim()}`, 'Content-Type': 'application/json' };
+  return (await fetch(gateway + path, { ...init, headers })).json();
+};
+const answering =
+  (reply: object): typeof fetch =>
+  (url, init) =>
+    /\/v1\/(transfers|keys)/.test(String(url)) ? Promise.resolve(Response.json(reply)) : fetch(url, init);
+const isLie = (answer: object) => 'cause' in answer && answer.cause instanceof GatewayLiedError;
+
+test("the true refusal or expiry of a stranger's look-alike is not the key's outcome", async () => {
+  const order = { from: 615n, to: 616n, amount: 7n };
+  const stranger = signerFromSeed(new Uint8Array(32).fill(7));
+  for (const ageMillis of [0, 3_600_000]) {
+    const id = newTransactionId(Date.now() - ageMillis);
+    const copy = await sign(
+      genesis,
+      { id, origin: order.from, operations: [{ type: 'transfer', ...order }] },
+      stranger,
+    );
+    const body = JSON.stringify({ transaction: toBase64(copy.bytes) });
+    const reply = await call('/v1/transactions?wait=120', { method: 'POST', body });
+    assert.match(reply.result.outcome, /expired|wrong-key/);
+
+    assert.ok(isLie(await newPayer(answering(reply)).transfer('typescript-look-alike', order, PATIENTLY)));
+  }
+});
+
+test('an equal payment under another key is a lie, whichever other member vouches for it', async () => {
+  const rent = { from: 617n, to: 618n, amount: 9n };
+  let send = fetch;
+  const experienced = newPayer((url, init) => send(url, init));
+  assert.equal((await experienced.transfer('january', rent, PATIENTLY)).status, 'settled');
+  const january = await call('/v1/keys/january');
+  assert.ok(isLie(await newPayer(answering(january)).transfer('february', rent, PATIENTLY)));
+  const vouched = answering(await call('/v1/keys/january?voucher=true'));
+  assert.ok(isLie(await newPayer(vouched).transfer('february', rent, PATIENTLY)));
+  assert.ok(isLie(await newPayer(vouched).keyOutcome('february', PATIENTLY)));
+
+  const statement = { member: 3, key: 'february', outcome: 'settled', bodyHash: january.body_hash };
+  const signature = await (await openDemo(DIR))
+    .memberKey(3)
+    .sign(genesis.bytesToSign('keyVoucher', KeyVoucher, statement));
+  send = answering({ ...january, voucher: { member: 3, epoch: 0, signature: toHex(signature) } });
+  const told = new GranaryClient({ genesis, gateway, token, fetch: send, member: 44 });
+
+  assert.equal((await newPayer(send).transfer('february', rent, PATIENTLY)).status, 'unknown');
+  assert.ok(isLie(await experienced.keyOutcome('february', PATIENTLY)));
+  assert.ok(isLie(await told.keyOutcome('february', PATIENTLY)));
+});
+
+test('a cancelled key has a final answer', async () => {
+  assert.equal((await call('/v1/keys/withdrawn?wait=120', { method: 'DELETE' })).outcome, 'cancelled');
+  const order = { from: 629n, to: 619n, amount: 1n };
+
+  assert.deepEqual(await newPayer().transfer('withdrawn', order, PATIENTLY), { status: 'cancelled', member: 44 });
+  assert.deepEqual(await newPayer().keyOutcome('withdrawn', PATIENTLY), { status: 'cancelled', member: 44 });
+});
+
+test('a key that looks like a folder is found', async () => {
+  for (const key of ['.', '..', 'a/../b', '../', ' spaced ']) {
+    assert.equal((await newPayer().transfer(key, { from: 619n, to: 620n, amount: 1n }, PATIENTLY)).status, 'settled');
+    assert.equal((await newPayer().keyOutcome(key, PATIENTLY)).status, 'settled', key);
+  }
 });

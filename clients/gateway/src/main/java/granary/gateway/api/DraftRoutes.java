@@ -117,11 +117,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
     }
 
     private static List<PublicKey> signersIn(RequestFields fields) {
-        if (!fields.has("signers")) {
-            return List.of();
-        }
-        return fields.list("signers")
-                .valueStream()
+        return fields.optionalList("signers").stream()
                 .map(key -> PublicKey.of(ApiCall.hex32("signers", key.isString() ? key.stringValue() : "")))
                 .toList();
     }

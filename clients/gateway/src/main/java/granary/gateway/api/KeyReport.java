@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.answer.Answer;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
@@ -18,10 +19,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Tells a caller what became of a key. Keys are shared by all tokens, so the transactions may be another caller's. */
-record KeyReport(GatewayServices services, ApiCall call) {
+record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
+    KeyReport(GatewayServices services, ApiCall call, Supplier<IdempotencyKey> key) {
+        this(services, call, new KeyVoucher(services, call, key));
+    }
+
     /** Answers a request with one transaction. */
     void answerPayment(KeyOutcome outcome) throws InterruptedException, TimeoutException {
         Map<TransactionKey, Receipts.Proven> proofs = show(List.of(outcome), true);
@@ -33,10 +39,12 @@ record KeyReport(GatewayServices services, ApiCall call) {
                                 ? Problem.CANCELLED.because("the key was cancelled before it was used")
                                 : Problem.EXPIRED.because("nothing had run by the request's not_after"))
                         .provenBy(Unpaid.by(withheld.note()))
-                        .with("result", KeyJson.brief(withheld));
+                        .with("result", voucher.addTo(KeyJson.brief(withheld), outcome));
             case KeyOutcome.Ran _, KeyOutcome.Expired _ -> {
                 Receipts.Proven proven = proofOf(outcome, proofs);
-                OutcomeJson.report(call, proven.answer(), proven.transaction(), services.epoch());
+                ObjectNode json =
+                        OutcomeJson.withReceipt(call, proven.answer(), proven.transaction(), services.epoch());
+                OutcomeJson.report(call, proven.answer(), voucher.addTo(json, outcome));
             }
         }
     }
@@ -79,13 +87,14 @@ record KeyReport(GatewayServices services, ApiCall call) {
             }
             case RequestState.Single(KeyOutcome outcome) -> {
                 Map<TransactionKey, Receipts.Proven> proofs = show(List.of(outcome), true);
-                yield outcome.key().isEmpty()
+                ObjectNode json = outcome.key().isEmpty()
                         ? KeyJson.brief(outcome)
                         : OutcomeJson.withReceipt(
                                 call,
                                 proofOf(outcome, proofs).answer(),
                                 proofOf(outcome, proofs).transaction(),
                                 services.epoch());
+                yield voucher.addTo(json, outcome);
             }
         };
     }
@@ -109,7 +118,8 @@ record KeyReport(GatewayServices services, ApiCall call) {
         call.idempotencyKey()
                 .parsed()
                 .map(key -> URLEncoder.encode(key, StandardCharsets.UTF_8).replace("+", "%20"))
-                .ifPresent(key -> call.context().header("Location", "/v1/keys/" + key));
+                .map(key -> (key.matches("\\.\\.?") ? "/v1/keys?key=" : "/v1/keys/") + key)
+                .ifPresent(path -> call.context().header("Location", path));
         call.answerUnknown(json);
     }
 

@@ -18,6 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The HTTP routes that ask what became of an idempotency key, and cancel one. Neither ever pays. */
 public record KeyRoutes(GatewayServices services) implements RouteGroup {
+    private static final String KEY = "key";
+
     private record TokenCanceller(ApiCall call) implements RequestKeys.Canceller {
         @Override
         public void requireMayCancel(BulkOpening bulk) {
@@ -36,21 +38,34 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
-        routes.get("/v1/keys/<key>", admission.admit(RequestClass.READING, this::status, "wait", ApiCall.HANDOVERS));
-        routes.delete("/v1/keys/<key>", admission.admit(RequestClass.SIGNING, this::cancel, "wait", ApiCall.HANDOVERS));
+        for (String path : List.of("/v1/keys/<key>", "/v1/keys")) {
+            routes.get(
+                    path,
+                    admission.admit(
+                            RequestClass.READING, this::status, KEY, "wait", ApiCall.HANDOVERS, KeyVoucher.PARAMETER));
+            routes.delete(path, admission.admit(RequestClass.SIGNING, this::cancel, KEY, "wait", ApiCall.HANDOVERS));
+        }
+    }
+
+    /** Clients and proxies take "." and ".." in a path for folders, however they are encoded, so the query can have the key. */
+    private static IdempotencyKey keyOf(ApiCall call) {
+        if (call.query(KEY).isPresent() == call.context().pathParamMap().containsKey(KEY)) {
+            throw Problem.BAD_REQUEST.because("give the key either in the path, or as the parameter 'key'");
+        }
+        return IdempotencyKey.of(call.query(KEY).orElseGet(() -> call.nameInPath(KEY)));
     }
 
     private void status(ApiCall call) throws InterruptedException, TimeoutException {
-        IdempotencyKey key = IdempotencyKey.of(call.nameInPath("key"));
+        IdempotencyKey key = keyOf(call);
         services.reads().awaitOwnFloor(call::timeLeft);
-        call.answer(
-                new KeyReport(services, call).describe(services.requestKeys().status(key, call::timeLeft)));
+        call.answer(new KeyReport(services, call, () -> key)
+                .describe(services.requestKeys().status(key, call::timeLeft)));
     }
 
     private void cancel(ApiCall call) throws InterruptedException, TimeoutException {
-        RequestState state = services.requestKeys()
-                .cancel(IdempotencyKey.of(call.nameInPath("key")), call::timeLeft, new TokenCanceller(call));
-        ObjectNode json = new KeyReport(services, call).describe(state);
+        IdempotencyKey key = keyOf(call);
+        RequestState state = services.requestKeys().cancel(key, call::timeLeft, new TokenCanceller(call));
+        ObjectNode json = new KeyReport(services, call, () -> key).describe(state);
         if (!state.isSpentUnrun()) {
             throw Problem.KEY_USED
                     .because("something had run under this key. 'result' says what, and nothing more will")

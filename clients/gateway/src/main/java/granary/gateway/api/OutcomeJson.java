@@ -61,7 +61,10 @@ final class OutcomeJson {
 
     /** Answers a request that has sent this transaction. */
     static void report(ApiCall call, Answer answer, Optional<Transaction> transaction, Epoch epoch) {
-        ObjectNode json = withReceipt(call, answer, transaction, epoch);
+        report(call, answer, withReceipt(call, answer, transaction, epoch));
+    }
+
+    static void report(ApiCall call, Answer answer, ObjectNode json) {
         switch (answer) {
             case Answer.Settled _ -> call.answer(json);
             case Answer.Unknown(TransactionKey key) -> {

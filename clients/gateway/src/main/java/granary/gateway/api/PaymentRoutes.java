@@ -49,7 +49,9 @@ public final class PaymentRoutes implements RouteGroup {
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
-        routes.post("/v1/transfers", admission.admit(RequestClass.SIGNING, this::transfer, "wait", ApiCall.HANDOVERS));
+        routes.post(
+                "/v1/transfers",
+                admission.admit(RequestClass.SIGNING, this::transfer, "wait", ApiCall.HANDOVERS, KeyVoucher.PARAMETER));
         routes.post(
                 "/v1/transfers/bulk",
                 admission.admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, this::bulk, "wait", "proofs"));
@@ -58,8 +60,9 @@ public final class PaymentRoutes implements RouteGroup {
     }
 
     private void transfer(ApiCall call) throws InterruptedException, TimeoutException {
+        var report = new KeyReport(services, call, call::idempotencyKey);
         RequestState state = pay(call, TransferOrder.FIELDS, fields -> TransfersRequest.single(means, call, fields));
-        new KeyReport(services, call).answerPayment(state.outcomes().getFirst());
+        report.answerPayment(state.outcomes().getFirst());
     }
 
     private void operations(ApiCall call) throws InterruptedException, TimeoutException {
@@ -73,7 +76,7 @@ public final class PaymentRoutes implements RouteGroup {
                     .getFirst();
             numbers.endAs(outcome);
         }
-        new KeyReport(services, call).answerPayment(outcome);
+        new KeyReport(services, call, call::idempotencyKey).answerPayment(outcome);
     }
 
     private void bulk(ApiCall call) throws InterruptedException, TimeoutException {
@@ -88,7 +91,7 @@ public final class PaymentRoutes implements RouteGroup {
             }
             return TransfersRequest.bulk(means, call, transfers);
         });
-        var report = new KeyReport(services, call);
+        var report = new KeyReport(services, call, call::idempotencyKey);
         if (state instanceof RequestState.Single(KeyOutcome.Withheld whole)) {
             report.answerPayment(whole);
         } else {

@@ -66,6 +66,13 @@ public final class RequestFields {
         return require(name, value -> value.isArray() && !value.isEmpty(), "a list that is not empty");
     }
 
+    /** Takes an empty list for an absent one, because generated clients send that for a field which was not set. */
+    public List<JsonNode> optionalList(String name) {
+        return has(name)
+                ? require(name, JsonNode::isArray, "a list").valueStream().toList()
+                : List.of();
+    }
+
     private JsonNode require(String name, Predicate<JsonNode> test, String form) {
         JsonNode value = get(name);
         if (!test.test(value)) {

@@ -4309,6 +4309,9 @@ var LEAVE_THE_ID_UNUSED = [
   "not-claimant",
   "key-taken"
 ];
+function usesId(outcome) {
+  return !LEAVE_THE_ID_UNUSED.includes(outcome);
+}
 var Result = struct({ key: TransactionKey, outcome: Outcome });
 var ProvenResult = struct({ result: Result, position: i32, path: Path });
 var Receipt = struct({ proven: ProvenResult, block: ProvenBlock, seal: Seal });
@@ -4329,7 +4332,7 @@ function checkReceipt(genesis, key, receipt, trail) {
     trail?.("it is the result of this very transaction");
     return outcome;
   }
-  const isOfRival = shown.origin === key.origin && shown.id === key.id && shown.bodyHash !== key.bodyHash && !LEAVE_THE_ID_UNUSED.includes(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
+  const isOfRival = shown.origin === key.origin && shown.id === key.id && shown.bodyHash !== key.bodyHash && usesId(outcome) && seal.attestation.timeMillis > windowOf(key.id, genesis.timing).closesMillis;
   holds(isOfRival, "wrong-subject", wrongSubject);
   trail?.("another transaction used this id, whose window has closed");
   const epoch = genesis.epochAt(epochOf(seal));
@@ -4689,6 +4692,7 @@ function tooLong() {
 var MAX_REPLY_BYTES = 16 * 2 ** 20;
 var FIRST_PAUSE_MILLIS = 50;
 var LONGEST_PAUSE_MILLIS = 2e3;
+var UNPROVABLE = { status: 200, code: "unprovable" };
 var Link = class {
   #base;
   #transport;
@@ -4746,7 +4750,11 @@ function proofIn(reply, name = "proof") {
   wellFormed(typeof field === "string", `"${name}" is not text`);
   return fromBase64(field);
 }
+function unprovable(reason) {
+  return new NoAnswerError(reason, UNPROVABLE);
+}
 function isWorthRetrying(problem) {
+  if (problem === UNPROVABLE) return false;
   return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
 }
 function fieldsOf(text2) {
@@ -4857,16 +4865,60 @@ async function fetchHandovers(link, genesis, deadline) {
   genesis.learn(reply.handovers === void 0 ? [] : textsIn(reply, "handovers"));
 }
 
+// src/gateway/voucher.ts
+var KeyVoucher = struct({ member: u16, key: text(i32), outcome: text(i32), bodyHash: hash });
+function memberVouchingIn(genesis, result, key, bodyHash) {
+  const { voucher, outcome } = result;
+  wellFormed(isObject(voucher) && typeof outcome === "string", "no member vouches that the outcome is of this key");
+  const { member, epoch, signature: signature2 } = voucher;
+  wellFormed(isCount(member) && isCount(epoch) && isSignature(signature2), "its voucher is malformed");
+  const signer = genesis.epochAt(epoch).members[member]?.clientKey;
+  holds(signer !== void 0, "unknown-signer");
+  requirePresent(signer !== genesis.members[member]?.clientKey);
+  const signed = genesis.bytesToSign("keyVoucher", KeyVoucher, { member, key, outcome, bodyHash });
+  holds(verifySignature(signer, signed, signature2), "wrong-subject", "the outcome is not of this key");
+  return member;
+}
+function isCount(value) {
+  return Number.isSafeInteger(value) && value >= 0;
+}
+function isSignature(value) {
+  return typeof value === "string" && /^[0-9a-f]{128}$/.test(value);
+}
+
 // src/gateway/keyed-transfer.ts
-function keyedAnswerIn(genesis, reply, order) {
-  const bytes2 = proofIn(reply.result ?? reply, "transaction");
-  if (bytes2 === void 0) return void 0;
+function keyedAnswerIn(genesis, reply, asked) {
+  const result = reply.result ?? reply;
+  const bytes2 = proofIn(result, "transaction");
+  if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
   const transaction = Transaction.parse(bytes2);
   const answer = answerIn(genesis, transaction.key, reply);
   if (answer === void 0) return void 0;
   transaction.verify(genesis);
-  holds(order === void 0 || pays(transaction, order), "wrong-subject", "the transaction is another payment");
-  return { ...answer, transaction };
+  const isOrdered = asked.payment === void 0 || pays(transaction, asked.payment.order);
+  holds(isOrdered, "wrong-subject", "the transaction is another payment");
+  const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
+  const { origin, claim } = transaction.body;
+  const payerSigned = origin === asked.payment?.order.from && (answer.status === "settled" || answer.status === "refused" && usesId(answer.outcome));
+  requirePayersMember(member, asked, answer.status, payerSigned && claim?.member === member);
+  return { ...answer, transaction, member };
+}
+function answerWithoutTransaction(genesis, result, asked) {
+  if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
+  if (result.voucher === void 0) return void 0;
+  if (result.body_hash !== void 0) throw unprovable("it no longer has the key's transaction");
+  const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
+  requirePayersMember(member, asked, "cancelled", false);
+  return { status: "cancelled", member };
+}
+function requirePayersMember(member, asked, status, isNamedByPayer) {
+  if (asked.member !== void 0) {
+    holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
+  } else if (asked.payment !== void 0 && asked.payment.manager !== member && !isNamedByPayer) {
+    throw unprovable(
+      `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`
+    );
+  }
 }
 function pays({ body }, { from, to, amount, reference = "" }) {
   const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
@@ -4896,7 +4948,7 @@ function absenceIn(genesis, number, reply) {
 // src/gateway/client.ts
 var USUAL_TIMEOUT_MILLIS = 3e4;
 var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
-var MAX_SCALES_KEPT = 1e5;
+var MAX_PAYERS_KEPT = 1e5;
 var QUIET_FEED_PAUSE_MILLIS = 100;
 var MAX_SEAL_AGE_MILLIS = 3e4;
 var GranaryClient = class {
@@ -4904,12 +4956,14 @@ var GranaryClient = class {
   #link;
   #floor;
   #now;
-  #scales = /* @__PURE__ */ new Map();
+  #payers = /* @__PURE__ */ new Map();
+  #member;
   constructor(options) {
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
+    this.#member = options.member;
   }
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
   floor() {
@@ -4942,24 +4996,28 @@ var GranaryClient = class {
   async transfer(key, order, options) {
     wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    return this.#keyed(options, async (signal) => {
-      const amount = formatAmount(order.amount, await this.#scaleOf(order.from, { ...options, signal }));
+    const answer = await this.#keyed(options, async (signal) => {
+      const { scale: scale2, manager } = await this.#payer(order.from, { ...options, signal });
+      const amount = formatAmount(order.amount, scale2);
       const { from, to, reference } = order;
       return {
         about: `payment key ${key}`,
-        path: "/v1/transfers",
+        path: "/v1/transfers?voucher=true",
         headers: { "Idempotency-Key": JSON.stringify(key) },
         body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, order)
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, payment: { order, manager } })
       };
     });
+    if ("member" in answer) this.#member ??= answer.member;
+    return answer;
   }
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
   keyOutcome(key, options) {
     return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
-      path: `/v1/keys/${encodeURIComponent(key)}`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply)
+      // In a path, the keys "." and ".." would name a folder, however they were encoded.
+      path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member })
     }));
   }
   /** The value is undefined if it is proven that there is no such account. */
@@ -5063,16 +5121,17 @@ var GranaryClient = class {
       return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
-  /** An account never changes its asset, nor an asset its scale. */
-  async #scaleOf(number, options) {
-    const known = this.#scales.get(number);
+  /** An account never changes its asset or its member, nor an asset its scale. */
+  async #payer(number, options) {
+    const known = this.#payers.get(number);
     if (known !== void 0) return known;
     const { value: account } = await this.account(number, options);
     const asset = account && (await this.asset(account.asset, options)).value;
-    wellFormed(asset !== void 0, `there is no account ${number}`);
-    if (this.#scales.size >= MAX_SCALES_KEPT) this.#scales.clear();
-    this.#scales.set(number, asset.goods.scale);
-    return asset.goods.scale;
+    wellFormed(account !== void 0 && asset !== void 0, `there is no account ${number}`);
+    if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
+    const payer = { scale: asset.goods.scale, manager: account.member };
+    this.#payers.set(number, payer);
+    return payer;
   }
   async #record(key, about, path, options) {
     encode(RecordKey, key);
@@ -5173,7 +5232,8 @@ var STATEMENT_KINDS = {
   claims: 11,
   charter: 12,
   openingEcho: 15,
-  adoption: 19
+  adoption: 19,
+  keyVoucher: 20
 };
 var NEWEST_PROTOCOL_VERSION = 2;
 var NO_KEY = ZERO_HASH;

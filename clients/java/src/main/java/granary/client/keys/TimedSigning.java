@@ -9,14 +9,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 
 /** Keeps a call's deadline while a signer, which may be a device that stalls, does its work on another thread. */
-final class TimedSigning {
+public final class TimedSigning {
     private TimedSigning() {}
 
-    static <T> CompletableFuture<T> begin(Supplier<T> signing) {
+    public static <T> CompletableFuture<T> begin(Supplier<T> signing) {
         return CompletableFuture.supplyAsync(signing, Thread::startVirtualThread);
     }
 
-    static <T> T await(CompletableFuture<T> signed, Supplier<Duration> timeLeft) {
+    public static <T> T await(CompletableFuture<T> signed, Supplier<Duration> timeLeft) {
         try {
             return signed.orTimeout(TimeUnit.NANOSECONDS.convert(timeLeft.get()), TimeUnit.NANOSECONDS)
                     .join();

@@ -33,7 +33,9 @@ public interface Signable extends Encodable {
         JOURNAL_SECRET(16),
         STOP(17),
         REPORT(18),
-        ADOPTION(19);
+        ADOPTION(19),
+        /** A member's word to its own caller on how one of its idempotency keys ended. No node ever sees it. */
+        KEY_VOUCHER(20);
 
         final int tag;
 
@@ -58,7 +60,8 @@ public interface Signable extends Encodable {
                         JOURNAL_SECRET,
                         STOP,
                         REPORT,
-                        ADOPTION -> false;
+                        ADOPTION,
+                        KEY_VOUCHER -> false;
             };
         }
     }
