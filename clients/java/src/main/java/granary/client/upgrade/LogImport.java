@@ -65,10 +65,15 @@ public final class LogImport {
 
     /** Writes each note whose key is unused. Of notes with one key, the first counts. */
     public void write(Stream<KeyedNote> notes) {
+        write(keys, notes);
+    }
+
+    static void write(PaymentKeys keys, Stream<KeyedNote> notes) {
         notes.gather(Gatherers.windowFixed(NOTES_AT_ONCE)).forEachOrdered(some -> {
             var seen = new HashSet<>();
             var _ = requireUsed(keys.write(
-                    some.stream().filter(note -> seen.add(note.key())).toList(), patience()));
+                    some.stream().filter(note -> seen.add(note.key())).toList(),
+                    PaymentKeys.within(OldHistory.PATIENCE)));
         });
     }
 

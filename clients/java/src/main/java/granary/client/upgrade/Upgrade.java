@@ -117,23 +117,23 @@ public final class Upgrade implements AutoCloseable {
      * pay. Their ids were random, so the ledger has no trace of a journal that is left out.
      */
     public Summary importApplications(List<Path> folders) {
-        var into = new LogImport(log(KeyLog.REQUESTS), secret, OldIds.ofMember(secret, "application"), history);
         for (Path folder : folders) {
             OldJournal journal = open(List.of(folder)).stream()
                     .findFirst()
                     .orElseThrow(() -> new SetupException(folder + " has no journal of release 0.2"));
             progress.accept("Importing " + folder + ".");
-            into.write(journal.signed("").flatMap(signed -> noteOf(signed, journal, into).stream()));
+            LogImport.write(
+                    log(KeyLog.REQUESTS), journal.signed("").flatMap(signed -> noteOf(signed, journal).stream()));
         }
         var _ = mark(KeyLog.REQUESTS, ApplicationKeys.IMPORTED);
         return new Summary(folders.size(), 0);
     }
 
     /** A key keeps its first payment, or else its first refusal. One whose transactions all expired stays free. */
-    private Optional<KeyedNote> noteOf(OldJournal.Signed signed, OldJournal journal, LogImport into) {
+    private Optional<KeyedNote> noteOf(OldJournal.Signed signed, OldJournal journal) {
         var names = new ApplicationKeys(secret);
-        List<OldOutcome> ended = into.outcomes(
-                journal, signed.transactions().stream().map(Transaction::key).toList());
+        List<OldOutcome> ended = history.outcomes(
+                signed.transactions().stream().map(Transaction::key).toList(), journal::outcome);
         return ended.stream()
                 .filter(one -> one.outcome().isPresent())
                 .max(Comparator.comparing(OldOutcome::settled))
