@@ -15,6 +15,8 @@ A start only listed the files' names, on all three layers. Their contents waited
 `ready` and *complete* wait for a `StartCheck`. It reads the end and the label of every file. It reads all of a file whose `ctime` is later than the node's last run, and so of every file after a restore or
 the loss of the database. Of the other files it reads the first 512 MiB.
 
+They also wait for a `DatabaseCheck`, which reads up to 256 MiB of each table. Damage keeps the node from being ready at once, but is salvaged only after one to two minutes. Orderers that start together would otherwise give up their votes together.
+
 Reading every byte at every start was rejected: a holder gains a terabyte a year, so each restart would count as a fault for hours. Rot that changes no time can begin a second after any check, so beyond those 512 MiB it is left to the scrubber.
 
 ## Cost
@@ -23,4 +25,4 @@ A start reads up to 64 KiB of each file, so it is no longer independent of the l
 
 ## Tests
 
-`PacksTest.aHolderReadsItsFilesBeforeItSaysThatItIsReady` and `ClosedHistoryTest.anExecutorReadsItsFilesBeforeItSaysThatItIsReady`.
+`PacksTest.aHolderReadsItsFilesBeforeItSaysThatItIsReady` and `ClosedHistoryTest`'s `anExecutorReadsItsFilesBeforeItSaysThatItIsReady` and `anExecutorReadsItsDatabaseBeforeItSaysThatItIsReady`.

@@ -142,7 +142,7 @@ public final class ExecutionNode implements NodeMachine {
                 chain,
                 archive,
                 index,
-                history.checkpoints(),
+                history.repair(),
                 tuning.snapshots().stallMillis(),
                 seed -> Ledger.open(epoch, opening, seed));
         stateSyncClient = new StateSyncClient(identity, host, archive, index, repair, tuning.snapshots(), events);
@@ -173,6 +173,12 @@ public final class ExecutionNode implements NodeMachine {
         if (hasLeft()) {
             chain.leave();
             return;
+        }
+        if (identity.isSeated() && chain.status().isLost()) {
+            host.monitor().count("disk_losses", 1);
+            host.monitor()
+                    .warn(
+                            "its disk was lost or is old, or its mark is gone. It recovers from its peers; check the disk");
         }
         chain.start();
         history.start();

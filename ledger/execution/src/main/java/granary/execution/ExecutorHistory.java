@@ -49,7 +49,7 @@ final class ExecutorHistory {
                 new ClosedChain(ClosedLog.layout(genesis), disk, chain.closedLog()),
                 new ClosedResults(genesis, archive),
                 new ClosedAttestations(ClosedAttestations.layout(identity), archive),
-                new ClosedKeyLogs(genesis, archive, (log, ends) -> repair().fetchPages(log, ends)),
+                new ClosedKeyLogs(genesis, archive, lost -> repair().keyPages().fetch(lost)),
                 ids));
         if (index.isKept()) {
             kinds.add(new ClosedEntries(genesis, archive, index));

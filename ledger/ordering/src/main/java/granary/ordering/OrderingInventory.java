@@ -6,12 +6,17 @@ import granary.ordering.chain.OrdererHistory;
 import granary.ordering.chain.OrderingTable;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.Vote;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.DiskInventory.Item;
+import granary.protocol.rows.ClosedChain;
+import granary.protocol.rows.FileInventory;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,5 +50,15 @@ public final class OrderingInventory {
     public static Optional<String> absentFrom(Disk disk) {
         return AbsentBlocks.first(OrdererHistory.tiered(disk))
                 .map(gap -> "blocks %d to %d are absent".formatted(gap.fromHeight(), gap.throughHeight()));
+    }
+
+    /** Reads every listed file, and describes the flawed ones. */
+    public static List<String> flawedFiles(Disk disk) {
+        Hash network = DiskHeader.ownerOf(disk).orElseThrow().network();
+        return FileInventory.flawedFiles(
+                disk,
+                Map.of(
+                        ClosedChain.KIND,
+                        ClosedChain.labelOf(network, OrderingTable.FINAL_BLOCKS.key()[0])));
     }
 }

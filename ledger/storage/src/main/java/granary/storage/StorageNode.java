@@ -25,6 +25,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.volume.DatabaseCheck;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.pack.Packs;
@@ -61,6 +62,7 @@ public final class StorageNode implements NodeMachine {
     private final PieceServer server;
     private final PieceRepairer repairer;
     private final PieceScrubber scrubber;
+    private final DatabaseCheck databaseCheck;
     private final SharedRepairRate repairRate;
     private final VolumeRepairer volumeRepairer;
     private final VolumePacker packer;
@@ -119,6 +121,7 @@ public final class StorageNode implements NodeMachine {
                 volumeRepairer,
                 retention::sealedBlock);
         scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);
+        databaseCheck = new DatabaseCheck(upkeep.host(), disk, key -> key);
         intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
         hasLeft = identity.role() == Role.LEAVER;
     }
@@ -132,6 +135,7 @@ public final class StorageNode implements NodeMachine {
             withIntake(EpochIntake::acknowledgeStored);
             retention.start();
             repairer.repairMore();
+            databaseCheck.start();
             scrubber.start();
             packer.wake();
         });
@@ -225,11 +229,14 @@ public final class StorageNode implements NodeMachine {
 
     @Override
     public boolean isComplete() {
-        return retention.isComplete() && packer.isIntactThrough(openingHeight);
+        return databaseCheck.hasPassed() && retention.isComplete() && packer.isIntactThrough(openingHeight);
     }
 
     /** A node that lacks a closed volume counts as faulty, although it signs. */
     private NodeStatus withVolumes(NodeStatus recent) {
+        if (recent.state() == NodeStatus.State.READY && !databaseCheck.hasPassed()) {
+            return new NodeStatus(NodeStatus.State.REFILLING, recent.height(), "checking its database");
+        }
         boolean lacksVolumes = recent.state() == NodeStatus.State.READY && !packer.isIntactThrough(Long.MAX_VALUE);
         String volumes = packer.detail();
         String detail = volumes.isEmpty() || recent.detail().isEmpty()

@@ -1,5 +1,7 @@
 package granary.execution.archive;
 
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.DiskInventory.Item;
@@ -7,6 +9,7 @@ import granary.protocol.port.UnreadableDataException;
 import granary.protocol.state.BlockRecord;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,5 +37,11 @@ public final class ArchiveInventory {
                         .collect(Collectors.toMap(
                                 table -> Byte.toUnsignedInt(table.key()[0]),
                                 table -> table.name().toLowerCase(Locale.ROOT))));
+    }
+
+    /** Returns the label of the id index's files, if the archive has an index yet. */
+    public static Optional<Hash> labelOfIds(Disk disk, Hash network) {
+        return Optional.ofNullable(disk.get(ArchiveTable.INDEX_SEED.key()))
+                .map(seed -> ClosedIds.labelOf(network, UnreadableDataException.decodeStored(seed, LayoutReader::i64)));
     }
 }

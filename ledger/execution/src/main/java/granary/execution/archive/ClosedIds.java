@@ -62,10 +62,13 @@ public final class ClosedIds implements ClosedRows {
         this.archive = archive;
         timing = genesis.timing();
         layout = new Layout(
-                HashDomain.LEAF.hash(
-                        out -> out.put(genesis.network()).i64(archive.index().seed())),
+                labelOf(genesis.network(), archive.index().seed()),
                 IdIndex.firstBinAt(genesis.createdMillis()),
                 (long) genesis.volumes().blocks() * IdIndex.BINS_PER_SPAN);
+    }
+
+    static Hash labelOf(Hash network, long seed) {
+        return HashDomain.LEAF.hash(out -> out.put(network).i64(seed));
     }
 
     @Override

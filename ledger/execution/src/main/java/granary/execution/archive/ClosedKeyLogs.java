@@ -1,21 +1,28 @@
 package granary.execution.archive;
 
+import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.keys.log.KeyUse;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.protocol.register.RecordKey;
+import granary.protocol.rows.ClosedChain;
 import granary.protocol.rows.ClosedRows;
 import granary.protocol.rows.FileCatalogue;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.rows.RowCheck;
 import granary.protocol.rows.RowLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The entries of the key logs that have left the window. A file has consecutive pages of one log. The subtrees over them stay in
@@ -30,10 +37,13 @@ public final class ClosedKeyLogs implements ClosedRows {
     /** A file's number is its log's times this, plus its place in the log. */
     private static final long FILES_PER_LOG = 1_000_000_000;
 
-    /** Fetches pages of a log into the database, each given by the frontier at its end. */
-    public interface PageFetcher {
-        void fetch(RecordKey.OfKeyLog log, List<MerkleFrontier> ends);
-    }
+    /**
+     * The pages that a file has lost.
+     *
+     * @param ends the frontier at the end of each page
+     * @param blocks no other block has an entry in these pages
+     */
+    public record LostPages(long file, RecordKey.OfKeyLog log, List<MerkleFrontier> ends, ClosedChain.Span blocks) {}
 
     /** A run's key has its log's number, and then the index after its last entry. */
     record Layout(Hash label, long entriesPerFile) implements RowLayout {
@@ -76,9 +86,9 @@ public final class ClosedKeyLogs implements ClosedRows {
     private final Archive archive;
     private final Layout layout;
     private final long windowMillis;
-    private final PageFetcher fetcher;
+    private final Consumer<LostPages> fetcher;
 
-    public ClosedKeyLogs(Genesis genesis, Archive archive, PageFetcher fetcher) {
+    public ClosedKeyLogs(Genesis genesis, Archive archive, Consumer<LostPages> fetcher) {
         this.archive = archive;
         this.fetcher = fetcher;
         layout = Layout.of(genesis);
@@ -87,6 +97,15 @@ public final class ClosedKeyLogs implements ClosedRows {
 
     public static RowLayout layout(Genesis genesis) {
         return Layout.of(genesis);
+    }
+
+    /** Returns the numbers of the files to which a block has added. */
+    public static LongStream filesOf(Genesis genesis, KeyLogGrowth growth) {
+        long firstOfLog = growth.head().key().number() * FILES_PER_LOG;
+        long entriesPerFile = Layout.of(genesis).entriesPerFile;
+        return LongStream.rangeClosed(
+                firstOfLog + growth.first() / entriesPerFile,
+                firstOfLog + (growth.head().size() - 1) / entriesPerFile);
     }
 
     @Override
@@ -142,9 +161,13 @@ public final class ClosedKeyLogs implements ClosedRows {
         private final RecordKey.OfKeyLog log;
         private final long end;
         private final List<MerkleFrontier> lost = new ArrayList<>();
+        private final long number;
         private long next;
+        private long firstHeight;
+        private long lastHeight;
 
         PageWalk(long number) {
+            this.number = number;
             log = logOf(number);
             next = layout.firstIndex(number);
             end = layout.endIndex(number);
@@ -161,6 +184,11 @@ public final class ClosedKeyLogs implements ClosedRows {
                                     uses.appendTo(before).equals(after), "the entries are not those of the key log"),
                             () -> lost.add(after));
             next = after.size();
+            if (next == end && !lost.isEmpty()) {
+                long start = lost.getFirst().size() - KeyLogPage.ENTRIES;
+                firstHeight = start == 0 ? 1 : heightOf(logs, start - 1).orElse(1L);
+                lastHeight = heightOf(logs, lost.getLast().size()).orElse(Long.MAX_VALUE);
+            }
             return next < end;
         }
 
@@ -171,7 +199,16 @@ public final class ClosedKeyLogs implements ClosedRows {
 
         @Override
         public void repair(long damagedFrom) {
-            fetcher.fetch(log, lost);
+            fetcher.accept(new LostPages(
+                    number,
+                    log,
+                    lost,
+                    new ClosedChain.Span(firstHeight, Math.min(lastHeight, archive.checkpointHeight()))));
+        }
+
+        private Optional<Long> heightOf(StoredKeyLogs logs, long index) {
+            return LostRowsException.unlessLost(() -> logs.entry(log, index))
+                    .flatMap(entry -> entry.map(KeyUse::height));
         }
 
         private MerkleFrontier frontier(StoredKeyLogs logs, long size) {

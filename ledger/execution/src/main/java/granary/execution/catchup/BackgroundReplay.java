@@ -36,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recomputes the results and entries that no peer serves, by replaying history from a checkpoint or from genesis on a second ledger. It has its own
+ * Recomputes the results, entries and keys that no peer serves, by replaying history from a checkpoint or from genesis on a second ledger. It has its own
  * reader of the block log and execution queue, and works only on the background threads, so the executor goes on signing current
  * blocks.
  *
@@ -56,6 +56,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     private final Host host;
     private final Archive archive;
     private final EntryIndex index;
+    private final LostKeyPages keyPages;
     private final LogReader reader;
     private final ExecutionQueue supply;
 
@@ -78,10 +79,12 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
             EchoedChain chain,
             Archive archive,
             EntryIndex index,
+            LostKeyPages keyPages,
             Supplier<Ledger> startingLedger) {
         this.host = host;
         this.archive = archive;
         this.index = index;
+        this.keyPages = keyPages;
         epoch = verifier.epoch();
         Host background = host.with(new InBackground(host.workers())).with(new OnlyBlames(host.monitor()));
         supply = new ExecutionQueue(verifier, background, Priority.CATCHING_UP, evidenceStore, this);
@@ -204,11 +207,15 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
     }
 
     private void storeResults(ExecutedBlock block, Runnable stored) {
+        var writes = new Writes();
         if (!archive.gaps().touches(height, height)) {
+            block.keyLogs().stream().filter(keyPages::wants).forEach(growth -> StoredKeyLogs.put(writes, growth));
+            if (!writes.changes().isEmpty()) {
+                archive.store(writes, () -> {});
+            }
             holdResults(stored);
             return;
         }
-        var writes = new Writes();
         StoredBlocks.putRecord(writes, block.record(), block.completed());
         StoredBlocks.putResults(writes, block.results());
         block.keyLogs().forEach(growth -> StoredKeyLogs.put(writes, growth));

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when peers are not going to supply the older results or entries that this executor lacks, and then has a
+ * Decides when peers are not going to supply the older results, entries or keys that this executor lacks, and then has a
  * {@link BackgroundReplay} make them. The executor keeps its ledger and goes on signing meanwhile.
  *
  * <p>The decision rests on nothing that a peer says, only on how long the blocks have been asked for. Each stretch that
@@ -48,12 +48,16 @@ public final class HistoryRepair {
     /** The wait for one such executor is at most this long, because it may be dead or not be an indexer. */
     private static final long LONGEST_TURN_MILLIS = 20 * 60_000;
 
+    /** Peers earn this much time by serving a lost page of a key log. */
+    private static final long MILLIS_PER_KEY_PAGE = 1000;
+
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final EchoedChain chain;
     private final Archive archive;
     private final EntryIndex index;
     private final CheckpointKeeper checkpoints;
+    private final LostKeyPages keyPages;
     private final long stallMillis;
     private final LongFunction<Ledger> genesisLedger;
     private @Nullable BackgroundReplay replay;
@@ -70,7 +74,7 @@ public final class HistoryRepair {
             EchoedChain chain,
             Archive archive,
             EntryIndex index,
-            CheckpointKeeper checkpoints,
+            FileRepair files,
             long stallMillis,
             LongFunction<Ledger> genesisLedger) {
         this.identity = identity;
@@ -79,7 +83,8 @@ public final class HistoryRepair {
         this.chain = chain;
         this.archive = archive;
         this.index = index;
-        this.checkpoints = checkpoints;
+        checkpoints = files.checkpoints();
+        keyPages = files.keyPages();
         this.stallMillis = stallMillis;
         this.genesisLedger = genesisLedger;
         tickMillis = host.clock().steadyMillis();
@@ -128,6 +133,10 @@ public final class HistoryRepair {
         }
     }
 
+    boolean lacksKeys() {
+        return keyPages.lastHeight() > 0;
+    }
+
     void onStretchFilled(List<BlockRecord> stretch) {
         long results = stretch.stream().mapToLong(BlockRecord::results).sum();
         long earnedMillis = stretch.size() * TURN_MILLIS_PER_BLOCK + results / REPLAYED_RESULTS_PER_MILLI;
@@ -139,13 +148,16 @@ public final class HistoryRepair {
         long nowMillis = host.clock().steadyMillis();
         waitedMillis += asking ? nowMillis - tickMillis : 0;
         tickMillis = nowMillis;
-        long lastMissing = Math.max(
+        waitedMillis = Math.max(0, waitedMillis - keyPages.review() * MILLIS_PER_KEY_PAGE);
+        long lastInGaps = Math.max(
                 archive.gap().heldFrom() - 1,
                 index.held().highestMissing(index.held().top()));
+        long lastMissing = Math.max(lastInGaps, keyPages.lastHeight());
         if (lastMissing == 0) {
             stop();
         } else if (replay != null && replay.hasPassed(lastMissing)) {
-            // What is still missing lies below the replay's checkpoint.
+            // What is still missing lies below the replay's checkpoint, or is a page of keys that has yet to be filed.
+            waitedMillis = lastInGaps == lastMissing ? waitedMillis : 0;
             replay.close();
             replay = null;
         } else if (replay != null) {
@@ -161,12 +173,14 @@ public final class HistoryRepair {
                     chain,
                     archive,
                     index,
+                    keyPages,
                     () -> nearest.get().orElseGet(() -> genesisLedger.apply(layoutSeed)));
         }
     }
 
     private boolean isHeld(long height) {
         return !archive.gaps().touches(height, height)
+                && !keyPages.mayTouch(height)
                 && (!index.isKept() || index.held().has(height));
     }
 

@@ -206,7 +206,9 @@ public final class StateSyncClient {
                 }
             }
         }
-        repair.tick(phase instanceof Refilling || phase instanceof FillingIndex);
+        repair.tick(phase instanceof Refilling
+                || phase instanceof FillingIndex
+                || (phase instanceof Idle && isNearTip() && repair.lacksKeys()));
     }
 
     private void resetAllowances() {

@@ -69,6 +69,11 @@ public final class LogStatus {
                 faulty && ledger.state() == State.READY ? State.REFILLING : ledger.state(), height, detail);
     }
 
+    /** Whether the log was lost or restored, and is not yet intact again. */
+    public boolean isLost() {
+        return log.standing() == Standing.LOST;
+    }
+
     void require(int echoes) {
         needed = echoes;
     }

@@ -1,13 +1,22 @@
 package granary.execution.index;
 
 import granary.execution.archive.ArchiveInventory;
+import granary.execution.archive.ClosedIds;
+import granary.execution.archive.ClosedKeyLogs;
+import granary.execution.archive.ClosedResults;
 import granary.execution.chain.LogState;
 import granary.execution.chain.LogTable;
+import granary.execution.checkpoint.CheckpointFile;
 import granary.execution.index.store.IndexTable;
+import granary.protocol.crypto.Hash;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.DiskInventory.Item;
+import granary.protocol.rows.ClosedChain;
+import granary.protocol.rows.FileInventory;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 
@@ -33,5 +42,17 @@ public final class ExecutionInventory {
             tables.put((int) table.key()[0], "entries_" + table.name().toLowerCase(Locale.ROOT));
         }
         return new DiskInventory(archive.height(), archive.timeMillis(), items, tables);
+    }
+
+    /** Reads every listed file, and describes the flawed ones. The attestations' label needs the node's key, and is not checked. */
+    public static List<String> flawedFiles(Disk disk) {
+        Hash network = DiskHeader.ownerOf(disk).orElseThrow().network();
+        var labels = new TreeMap<String, Hash>();
+        List.of(ClosedResults.KIND, ClosedKeyLogs.KIND, ClosedEntries.KIND, CheckpointFile.KIND)
+                .forEach(kind -> labels.put(kind, network));
+        labels.put(
+                ClosedChain.KIND, ClosedChain.labelOf(network, LogTable.BLOCKS.key()[0]));
+        ArchiveInventory.labelOfIds(disk, network).ifPresent(label -> labels.put(ClosedIds.KIND, label));
+        return FileInventory.flawedFiles(disk, labels);
     }
 }

@@ -179,7 +179,7 @@ class ClosedHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"results", "entries", "results entries ids keys attestations checkpoints"})
+    @ValueSource(strings = {"results", "entries", "keys", "results entries ids keys attestations checkpoints"})
     void filesThatEveryExecutorHasLostAreComputedAgain(String kinds) {
         var aged = new AgedLayer(VOLUME_BLOCKS, kinds.contains("keys") ? KEYS_FOR_A_FILE : 3);
         aged.world.runFor(40_000);
@@ -399,6 +399,38 @@ class ClosedHistoryTest {
         alone.lift();
 
         aged.assertHoldsEverything(aged.node);
+    }
+
+    /** B2062. */
+    @Test
+    void anExecutorReadsItsDatabaseBeforeItSaysThatItIsReady() {
+        var aged = new AgedLayer(Volumes.STANDARD.blocks(), 3);
+        aged.layer.setLoad(0);
+        aged.world.runFor(30_000);
+        aged.node.crash();
+        aged.node.disk().rot(aged.earlyKey(RESULTS));
+        aged.world.allowWaitsOf(200_000);
+
+        aged.node.start();
+        aged.world.runUntil(aged.node::isReady);
+
+        assertThat(aged.node.disk().hasRot()).isFalse();
+    }
+
+    /** B2069. */
+    @Test
+    void anOldOrEmptyDiskCountsAsALossAndARestartDoesNot() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        SimDisk.Copy old = aged.node.disk().copy();
+        List<Runnable> starts = List.of(aged.node::restart, () -> aged.node.rollBack(old), aged.node::wipe);
+
+        for (int losses = 0; losses < starts.size(); losses++) {
+            aged.world.runFor(2000);
+            starts.get(losses).run();
+            aged.layer.awaitReady();
+
+            assertThat(aged.node.monitor().metric("disk_losses")).isEqualTo(losses);
+        }
     }
 
     private static SimNetwork.Rule withholdBatchesOf(AgedLayer aged, long height) {

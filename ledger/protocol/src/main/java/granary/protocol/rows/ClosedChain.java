@@ -63,8 +63,12 @@ public final class ClosedChain implements ClosedRows {
 
     /** Whoever reads the chain stops at a block that is absent, so a lost one can read the same. */
     public static VolumeLayout layout(Hash network, Volumes volumes, int blockTable, int finalizationTable) {
-        Hash label = HashDomain.LEAF.hash(out -> out.put(network).u8(blockTable));
-        return new VolumeLayout(KIND, label, List.of(blockTable, finalizationTable), volumes, true);
+        return new VolumeLayout(
+                KIND, labelOf(network, blockTable), List.of(blockTable, finalizationTable), volumes, true);
+    }
+
+    public static Hash labelOf(Hash network, int blockTable) {
+        return HashDomain.LEAF.hash(out -> out.put(network).u8(blockTable));
     }
 
     @Override

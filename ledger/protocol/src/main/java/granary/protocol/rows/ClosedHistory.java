@@ -2,6 +2,7 @@ package granary.protocol.rows;
 
 import granary.protocol.port.Host;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.DatabaseCheck;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,7 @@ public final class ClosedHistory {
     private final Host host;
     private final TieredDisk disk;
     private final List<ClosedRows> kinds;
+    private final DatabaseCheck databaseCheck;
     private final DamagedFiles damaged;
     private final List<FilingQueue> queues;
     private boolean filedInRound;
@@ -40,7 +42,8 @@ public final class ClosedHistory {
         this.host = host;
         this.disk = disk;
         this.kinds = kinds;
-        damaged = new DamagedFiles(disk, host.monitor());
+        databaseCheck = new DatabaseCheck(host, disk.database(), disk::firstOpenKeyFrom);
+        damaged = new DamagedFiles(disk, host.monitor(), databaseCheck);
         queues = kinds.stream()
                 .map(kind -> new FilingQueue(host, disk, kind, damaged))
                 .toList();
@@ -54,6 +57,7 @@ public final class ClosedHistory {
                         damaged,
                         kinds.stream().map(ClosedRows::layout).toList())
                 .start();
+        databaseCheck.start();
         new DatabaseScrubber(host, disk).start();
         host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
         host.clock().after(IDLE_MILLIS, () -> takeTurn(0));

@@ -6,6 +6,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.DatabaseCheck;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,18 +19,20 @@ import java.util.TreeSet;
 public final class DamagedFiles {
     private final Disk disk;
     private final Monitor monitor;
+    private final DatabaseCheck databaseCheck;
     private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
     private boolean allListed;
 
-    DamagedFiles(Disk disk, Monitor monitor) {
+    DamagedFiles(Disk disk, Monitor monitor, DatabaseCheck databaseCheck) {
+        this.databaseCheck = databaseCheck;
         this.disk = disk;
         this.monitor = monitor;
         allListed = FileCatalogue.FILED.after(disk, null, 1).isEmpty();
     }
 
-    /** Whether every file that fails the check at the start is among these. */
+    /** Whether every file that fails the check at the start is among these, and the database has passed its own. */
     boolean areAllListed() {
-        return allListed;
+        return allListed && databaseCheck.hasPassed();
     }
 
     void onAllListed() {

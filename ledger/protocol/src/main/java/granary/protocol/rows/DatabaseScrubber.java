@@ -87,9 +87,8 @@ final class DatabaseScrubber {
         while (bytes < endBytes) {
             int table = Byte.toUnsignedInt(key[0]);
             byte[] until = table == LAST_TABLE ? new byte[] {-1, -1} : new byte[] {(byte) (table + 1)};
-            FiledRows filed = disk.rowsAt(key);
-            List<Disk.Entry> rows =
-                    disk.database().scan(filed == null ? key : filed.firstOpenKeyFrom(key), until, ROWS_PER_SCAN);
+
+            List<Disk.Entry> rows = disk.database().scan(disk.firstOpenKeyFrom(key), until, ROWS_PER_SCAN);
             for (Disk.Entry row : rows) {
                 bytes += ROW_COST_BYTES + row.value().length();
             }

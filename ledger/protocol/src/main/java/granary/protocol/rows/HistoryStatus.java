@@ -43,7 +43,7 @@ public final class HistoryStatus {
 
     public NodeStatus amend(NodeStatus status) {
         if (status.state() == NodeStatus.State.READY && !damaged.areAllListed()) {
-            return new NodeStatus(NodeStatus.State.REFILLING, status.height(), "it is looking for its files");
+            return new NodeStatus(NodeStatus.State.REFILLING, status.height(), "it is checking its data");
         }
         if (status.state() == NodeStatus.State.HALTED || (missing == 0 && damaged.count() == 0)) {
             return status;

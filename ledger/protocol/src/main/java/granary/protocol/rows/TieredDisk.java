@@ -79,6 +79,12 @@ public final class TieredDisk implements Disk {
         return key.length == 0 ? null : byTable[Byte.toUnsignedInt(key[0])];
     }
 
+    /** Returns this key, or the first of its table that is not closed. */
+    byte[] firstOpenKeyFrom(byte[] key) {
+        FiledRows filed = rowsAt(key);
+        return filed == null ? key : filed.firstOpenKeyFrom(key);
+    }
+
     FiledRows rowsOf(RowLayout layout) {
         return requireNonNull(byTable[layout.tables().getFirst()]);
     }

@@ -1,17 +1,16 @@
 package granary.storage.pack;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.ImmutableFiles;
+import granary.protocol.volume.StartCheck;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Reads a stopped storage node's packs and proof files, for an operator to inspect. */
 public final class PackInventory {
-    /** How much of a pack an inspection reads at a time. */
-    private static final int READ_BYTES = 1 << 20;
 
     /** An inspection names at most so many missing or damaged packs and proof files. */
     private static final int MAX_NAMED = 100;
@@ -31,29 +30,19 @@ public final class PackInventory {
     /** Reads every file that should exist, and describes those that are missing or damaged. */
     public static List<String> flawsOn(Disk disk) {
         var volumes = VolumeCatalogue.Stored.on(disk);
+        DiskHeader.Owner owner = DiskHeader.ownerOf(disk).orElseThrow();
         return LongStream.range(0, volumes.closed())
                 .filter(volume -> !volumes.unpacked().contains(volume))
                 .boxed()
                 .flatMap(volume ->
                         Stream.of(Packs.PACK, Packs.PROOFS).map(kind -> new ImmutableFiles.Name(kind, volume)))
-                .flatMap(name -> flawOf(disk.files(), name)
-                        .map(flaw -> "file " + name.number() + " of the " + name.kind() + " is " + flaw)
+                .flatMap(name -> StartCheck.flawInWhole(
+                        disk.files(),
+                        name,
+                        file -> Packs.isOf(file, owner.network(), owner.node().index(), name.number()))
+                        .map(flaw -> "file " + name.number() + " of the " + name.kind() + " is " + flaw.inWords())
                         .stream())
                 .limit(MAX_NAMED)
                 .toList();
-    }
-
-    private static Optional<String> flawOf(ImmutableFiles files, ImmutableFiles.Name name) {
-        try (ImmutableFiles.Reader file = files.open(name)) {
-            if (file == null) {
-                return Optional.of("missing");
-            }
-            for (long offset = 0; offset < file.length(); offset += READ_BYTES) {
-                if (file.read(offset, (int) Math.min(READ_BYTES, file.length() - offset)) == null) {
-                    return Optional.of("damaged");
-                }
-            }
-            return Optional.empty();
-        }
     }
 }

@@ -56,6 +56,20 @@ public final class Packs {
     /** Returns null if the head is damaged, and throws a {@link MalformedException} if the file is not this seat's of that volume. */
     @Nullable
     PackHead headIn(ImmutableFiles.Reader file, long volume) {
+        return headIn(file, network, seat, volume);
+    }
+
+    /** Returns false only if the file has a sound end, and is not that seat's of that volume. */
+    static boolean isOf(ImmutableFiles.Reader file, Hash network, int seat, long volume) {
+        try {
+            var _ = headIn(file, network, seat, volume);
+            return true;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    private static @Nullable PackHead headIn(ImmutableFiles.Reader file, Hash network, int seat, long volume) {
         PackHead head = PackHead.endOf(file);
         MalformedException.require(
                 head == null || (head.network().equals(network) && head.seat() == seat && head.volume() == volume),

@@ -1,7 +1,6 @@
 package granary.storage.pack;
 
 import granary.protocol.chain.BlockHeader;
-import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ChainMessage;
@@ -273,12 +272,7 @@ public final class VolumePacker {
 
         @Override
         public boolean isRight(long volume, ImmutableFiles.Reader file) {
-            try {
-                var _ = packs.headIn(file, volume);
-                return true;
-            } catch (MalformedException _) {
-                return false;
-            }
+            return Packs.isOf(file, packs.network, packs.seat, volume);
         }
 
         @Override

@@ -73,6 +73,34 @@ class FileScrubberTest {
         assertThat(lost).containsExactly(9L);
     }
 
+    /** The check at a start finds damage at a file's end, so this comes after it. */
+    @Test
+    void damageAfterTheStartIsFoundAtThatPaceToo() {
+        write(385_000, 30_000_000);
+        node.restart();
+        world.allowWaitsOf(10_000);
+        world.runUntil(() -> node.machine(Scrubbing.class).scrubber().hasListedAll());
+        node.disk().files().rot(new Name(KIND, 9), -1);
+
+        world.runFor(67_000);
+
+        assertThat(lost).containsExactly(9L);
+    }
+
+    @Test
+    void aNodeThatRestartsOftenStillReachesWhatNoStartReads() {
+        write(200, 3 << 20);
+        node.disk().files().rot(new Name(KIND, 199), 1 << 20);
+
+        for (int start = 0; start < 7; start++) {
+            node.restart();
+            world.runFor(100_000);
+            node.disk().writeBack();
+        }
+
+        assertThat(lost).containsExactly(199L);
+    }
+
     private void write(int files, int length) {
         var bytes = new byte[length];
         for (count = 0; count < files; count++) {

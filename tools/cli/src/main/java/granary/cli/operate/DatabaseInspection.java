@@ -12,7 +12,6 @@ import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.VoteMark;
-import granary.protocol.rows.FileInventory;
 import granary.runtime.NodeFiles;
 import granary.runtime.disk.ReadOnlyDisk;
 import granary.runtime.disk.VoteMarkFile;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +45,18 @@ final class DatabaseInspection {
     private final List<String> damagedFiles = new ArrayList<>();
     private final List<String> unreadable = new ArrayList<>();
     private final Path database;
+    private final Optional<NodeFiles> configured;
 
     record Size(long records, long bytes) {}
 
     /** A thorough inspection reads every record, and so checks every checksum, and looks for absent history. */
-    DatabaseInspection(Path database, boolean thorough) {
+    DatabaseInspection(Path database, Optional<NodeFiles> configured, boolean thorough) {
         this.database = database;
+        this.configured = configured;
+        facts.put("database", database.toString());
+        if (Files.exists(database.resolveSibling("unsalvaged-0"))) {
+            damage.add("the salvage of unsalvaged-0 has not ended");
+        }
         try (var disk = ReadOnlyDisk.open(database)) {
             facts.put("node", null);
             Map<Integer, String> names = readRecords(disk);
@@ -72,6 +78,10 @@ final class DatabaseInspection {
 
     Map<String, @Nullable Object> facts() {
         return facts;
+    }
+
+    boolean isSetAside() {
+        return String.valueOf(database.getFileName()).startsWith("damaged-");
     }
 
     Map<String, Size> tables() {
@@ -144,7 +154,9 @@ final class DatabaseInspection {
 
     /** Returns null for data that is not in a node's folder, such as a backup, since its mark is elsewhere. */
     private @Nullable String voteMarkBeside(Disk disk, DiskHeader.Owner owner) {
-        Path file = NodeFiles.voteMarkIn(database.resolve("../..").normalize(), owner.node());
+        Path file = configured
+                .map(files -> files.voteMarkFile(owner.node()))
+                .orElseGet(() -> NodeFiles.voteMarkIn(database.resolve("../..").normalize(), owner.node()));
         if (!Files.isDirectory(file.resolveSibling(""))) {
             return null;
         }
@@ -158,7 +170,7 @@ final class DatabaseInspection {
     private void lookForAbsent(Disk disk, Layer layer) {
         switch (layer) {
             case ORDERING -> {
-                damagedFiles.addAll(FileInventory.flawedFiles(disk));
+                damagedFiles.addAll(OrderingInventory.flawedFiles(disk));
                 if (damagedFiles.isEmpty()) {
                     OrderingInventory.absentFrom(disk).ifPresent(damage::add);
                 }
@@ -167,7 +179,7 @@ final class DatabaseInspection {
                 damagedFiles.addAll(StorageInventory.flawedFiles(disk));
                 StorageInventory.requireComplete(disk);
             }
-            case EXECUTION -> damagedFiles.addAll(FileInventory.flawedFiles(disk));
+            case EXECUTION -> damagedFiles.addAll(ExecutionInventory.flawedFiles(disk));
         }
     }
 

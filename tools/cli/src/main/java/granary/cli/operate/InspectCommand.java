@@ -4,7 +4,9 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.localnet.LocalNetwork;
+import granary.member.node.NodeConfig;
 import granary.protocol.genesis.NodeId;
+import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.ReadOnlyDisk;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,8 @@ import picocli.CommandLine.Parameters;
 public final class InspectCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "FOLDER|NODE",
-            description = "A node's folder or its data; or, in a local network, a node such as storage:2.")
+            description =
+                    "A node's folder, its node.toml or its data; or, in a local network, a node such as storage:2.")
     String target;
 
     // Saves reading the whole store. The gain was not measured. Off because damage then goes unseen. Turn it on when
@@ -45,14 +49,18 @@ public final class InspectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Path folder = folder();
+        Path named = named();
+        Path config = Files.isRegularFile(named) ? named : named.resolve("node.toml");
+        Optional<NodeFiles> files =
+                Files.notExists(config) ? Optional.empty() : Optional.of(NodeConfig.pathsIn(config));
+        Path folder = files.map(NodeFiles::dataDir).orElse(named);
         Path database = ReadOnlyDisk.databaseIn(folder);
         if (database == null) {
             throw new SetupException(
                     folder + " holds no node's data. A node that starts on it will know that it has lost its disk");
         }
         try {
-            var found = new DatabaseInspection(database, !quick);
+            var found = new DatabaseInspection(database, files, !quick);
             common.print(asJson(found), forPeople(found));
             return found.damage().isEmpty()
                             && found.damagedFiles().isEmpty()
@@ -64,14 +72,14 @@ public final class InspectCommand implements Callable<Integer> {
         }
     }
 
-    private Path folder() {
+    private Path named() {
         if (Files.exists(Path.of(target)) || !target.matches("[a-z]+:[0-9]+")) {
             return Path.of(target).toAbsolutePath().normalize();
         }
         NodeId node = NodeId.parse(target);
         try (LocalNetwork network = LocalNetwork.openUnchanged(common.dir())) {
             network.requireHosted(node);
-            return network.dataDir(node);
+            return network.configFile(node);
         }
     }
 
@@ -105,13 +113,16 @@ public final class InspectCommand implements Callable<Integer> {
         found.damage().forEach(problem -> lines.add("DAMAGED: " + problem));
         found.damagedFiles().forEach(problem -> lines.add("DAMAGED: " + problem));
         found.unreadable().forEach(problem -> lines.add("UNREADABLE by this release: " + problem));
-        if (!found.damage().isEmpty()) {
+        if (!found.damage().isEmpty() && found.isSetAside()) {
+            lines.add("This copy was set aside, and the node does not run on it.");
+        } else if (!found.damage().isEmpty()) {
             lines.add(
-                    "Check the disk, delete 'db' from the data folder, and start the node. It will recover from its peers.");
+                    "Check the disk, delete nothing, and start the node. It will salvage what is sound, and fetch the rest.");
         } else if (!found.unreadable().isEmpty()) {
             lines.add("No checksum has failed, so keep this data. See 'Unreadable data' in docs/operations.md.");
         } else if (!found.damagedFiles().isEmpty()) {
-            lines.add("Check the disk, and start the node. It will repair these files from its peers.");
+            lines.add(
+                    "Check the disk, move away any file that is not this node's, and start the node. It will repair these files from its peers.");
         } else {
             lines.add(quick ? "No damage was met, but few records were read." : "No damage was found.");
         }

@@ -33,10 +33,23 @@ public record NodeConfig(
     private static final TomlSettings.Key SHARED_MACHINE = new TomlSettings.Key("shared_machine", "true");
     private static final TomlSettings.Key INDEX = new TomlSettings.Key("index", "\"keep\"");
 
+    private static final List<TomlSettings.Key> KEYS =
+            List.of(GENESIS, KEY, DATA, LISTEN, METRICS, SHARED_MACHINE, INDEX, MARK);
+
+    /** Reads only the paths, and opens none of them, so that it needs no access to the key. */
+    public static NodeFiles pathsIn(Path file) {
+        var settings = TomlSettings.read(file, KEYS);
+        Optional<Path> genesisFile = settings.path(GENESIS);
+        Optional<Path> keyFile = settings.path(KEY);
+        Optional<Path> dataDir = settings.path(DATA);
+        Optional<Path> markDir = settings.text(MARK).flatMap(_ -> settings.path(MARK));
+        settings.requireNoMistakes();
+        return new NodeFiles(genesisFile.orElseThrow(), keyFile.orElseThrow(), dataDir.orElseThrow(), markDir);
+    }
+
     /** Throws a {@link SetupException} that names every mistake, in the file or in what it points to, by its line. */
     public static NodeConfig read(Path file) {
-        var settings =
-                TomlSettings.read(file, List.of(GENESIS, KEY, DATA, LISTEN, METRICS, SHARED_MACHINE, INDEX, MARK));
+        var settings = TomlSettings.read(file, KEYS);
         Optional<Path> genesisFile = settings.path(GENESIS);
         Optional<Path> keyFile = settings.path(KEY);
         Optional<Path> dataDir = settings.path(DATA);

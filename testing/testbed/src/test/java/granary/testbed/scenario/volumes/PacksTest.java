@@ -2,12 +2,15 @@ package granary.testbed.scenario.volumes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.execution.index.ExecutionInventory;
+import granary.ordering.OrderingInventory;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
+import granary.storage.StorageInventory;
 import granary.storage.pack.Packs;
 import granary.storage.store.StorageTable;
 import granary.testbed.sim.NetworkSize;
@@ -410,5 +413,33 @@ class PacksTest {
         assertThat(world.reaches(() -> files.durable().keySet().containsAll(List.of(older, newer)), 200_000))
                 .isTrue();
         assertThat(node.isReady()).isFalse();
+    }
+
+    /** B2068. */
+    @Test
+    void anInspectionNamesAnotherNodesFiles() {
+        packing.payFor(3000);
+        world.runFor(30_000);
+        SimNode executor = ledger.execution().getLast();
+        assertThat(StorageInventory.flawedFiles(node.disk().inspect())).isEmpty();
+        assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect())).isEmpty();
+        assertThat(OrderingInventory.flawedFiles(
+                        ledger.ordering().getLast().disk().inspect()))
+                .isEmpty();
+
+        copy(new Name(Packs.PACK, 1), ledger.storage().getFirst(), node);
+        copy(new Name("ids", 0), ledger.execution().getFirst(), executor);
+        copy(new Name("chain", 1), ledger.ordering().getFirst(), executor);
+
+        assertThat(StorageInventory.flawedFiles(node.disk().inspect()))
+                .containsExactly("file 1 of the packs is not this node's");
+        assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect()))
+                .containsExactly("chain 1 is not this node's", "ids 0 is not this node's");
+    }
+
+    private static void copy(Name name, SimNode from, SimNode to) {
+        to.disk()
+                .files()
+                .tamper(name, from.disk().files().durable().get(name).bytes().array());
     }
 }

@@ -1,0 +1,24 @@
+# B2069: an executor's lost or old disk raised no alert
+
+Found by independent testing of the operator's tools, by a model.
+
+## How it showed
+
+An executor started on an old copy of its data, and then on an empty folder. No counter behind `GranaryDataLost` rose.
+
+## Cause
+
+The block log noticed the loss and recovered, but counted and logged nothing.
+
+## Fix
+
+An executor with a seat that starts on a lost log counts `disk_losses`, and warns.
+
+Two more alerts could stay silent, as `promtool` then showed.
+
+- A second loss begins a new process, whose counter is as high as the old one. `GranaryDataLost` now also fires for any loss in a process that started within the hour.
+- `GranaryChainStalled` takes the newest block of any node, so it missed a stall of execution alone. `GranaryExecutionStalled` fires for that.
+
+## Tests
+
+`ClosedHistoryTest.anOldOrEmptyDiskCountsAsALossAndARestartDoesNot`, and two cases in `alerts-test.yml`.
