@@ -16,4 +16,4 @@ Its edits of bytes also break the hashes and signatures around a field.
 
 **Tests.** `WireTest.aHeaderWithANumberThatNoBlockCanHaveIsMalformed`, and `ExtremeMessagesTest`. Both fail without the fix.
 The second fails if the recording lacks a kind. It sets each field to its extremes in turn, hashes and signs anew, and sends the result from each role to each, newcomers, leavers and observers included.
-Its liars also answer real requests in that way. It found no second exit. It varies one field at a time, and does not look inside maps, or classes that are no records.
+Its liars also answer real requests in that way. It found no second exit, and at first missed [B2201](B2201-a-newcomer-that-stopped-all-storage.md). It varies one field at a time, and does not look inside maps, or classes that are no records.

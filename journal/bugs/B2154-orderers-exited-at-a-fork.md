@@ -8,4 +8,6 @@ An orderer took a finalization off its own chain for a broken invariant, and exi
 Following the later finalization was rejected, since only the executors know which branch is saved.
 If the rival blocks that it holds do not reach down to its own, it has only the alarm. Executors then have the evidence once any orderer shows them that branch.
 
+**The drill was wrong too.** Its four liars fork by chance, and it demanded progress, which P84 does not promise after a fork. If an alarm shows one, it now demands evidence, a recovery that is not forced, and then progress.
+
 **Test.** `RivalFinalizationTest`. Without the fix its two cases throw, each at another place.

@@ -27,7 +27,20 @@ def betray(network, nemesis, payers):
         lies = dict.fromkeys(network.committees.of[layer], lie) | dict(others)
         with nemesis.keeping_away(lies):
             time.sleep(LYING_SECONDS)
-        payers.expect_progress(f"after all of {layer} told {sorted(set(lies.values()))}")
+        when, since = f"after all of {layer} told {sorted(set(lies.values()))}", time.time()
+        if layer == "ordering":
+            payers.within_patience(f"a new payment is saved, or a fork is noticed, {when}", lambda: payers.newest_saved > since or has_forked())
+            if has_forked():
+                recover_from_fork()
+        payers.expect_progress(when)
+
+    def has_forked() -> bool:
+        return any(network.metrics_by_label(node, "alarms_total")["fork"] for node in network.nodes)
+
+    def recover_from_fork() -> None:
+        """Orderers that all lie can finalize two branches, which may halt the ledger (P84)."""
+        payers.step("the fork left evidence", "fork" in [it["kind"] for it in network.granary("evidence")[1]["evidence"]], True)
+        payers.step("amend --recover", network.granary("amend", "--recover")[0], 0)
 
     def executors_that_count(count):
         return sum(count(node) > 0 for node in network.committees.of["execution"])

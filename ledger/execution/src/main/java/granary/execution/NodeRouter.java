@@ -14,6 +14,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.message.ChainMessage.Notarized;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.Message;
+import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import java.util.Optional;
@@ -53,6 +54,7 @@ record NodeRouter(
                 chain.onAttested(peer, attestation.statement());
                 withReplica(_ -> attestor.receive(peer, attestation));
             }
+            case OperatorMessage.StopRequest request -> chain.recovery().onPeerStopped(peer, request.stop());
             case ExecutionMessage.ChunkAnswer chunk -> {
                 stateSyncClient.receive(peer, chunk);
                 fileRepair.receive(peer, chunk);

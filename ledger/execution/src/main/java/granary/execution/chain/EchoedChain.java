@@ -207,6 +207,7 @@ public final class EchoedChain {
     }
 
     public void onEchoed(NodeId peer, BlockHeader block) {
+        recovery.onEchoed(peer);
         if (block.height() < 0 || block.epoch() < opening.epoch() || !tally.hears(peer) || recovery.isStopped()) {
             return;
         }
@@ -273,6 +274,7 @@ public final class EchoedChain {
             return;
         }
         echoes.repeat();
+        recovery.repeatStop();
         outgrown |= log.top().epoch() < opening.epoch() && ++ticksWithoutBlock > MAX_TICKS_BELOW_OPENING;
         tipFinalization.tick();
         forks.tick();

@@ -4,6 +4,8 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.OperatorMessage.AdoptRequest;
 import granary.protocol.message.OperatorMessage.Reported;
@@ -14,8 +16,11 @@ import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
 import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.LogReport;
+import granary.protocol.recovery.Stop;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +32,11 @@ public final class RecoveryRounds {
     private final Host host;
     private final BlockLog log;
     private final LongSupplier confirmedHeight;
+    /** The peers that have passed a stop on, which they do only once they have synced it, and have not echoed since. */
+    private final Set<NodeId> stoppedPeers = new HashSet<>();
+
     private NodeIdentity identity;
+    private @Nullable Stop stop;
     private @Nullable RecoveryPromise promise;
     private @Nullable RecoveryPromise synced;
 
@@ -44,7 +53,22 @@ public final class RecoveryRounds {
 
     public void onStop(Peer member, StopRequest request) {
         if (identity.isSeated()) {
-            keep(raisedTo(request.stop().round()), () -> report(member, request.request(), request.height()));
+            keep(raisedTo(request.stop().round()), () -> {
+                passOn(request.stop());
+                report(member, request.request(), request.height());
+            });
+        }
+    }
+
+    /** A peer's copy of the stop also reaches a node that members left out, or that has lost its disk since. */
+    public void onPeerStopped(NodeId peer, Stop passed) {
+        if (identity.isSeated()) {
+            stoppedPeers.add(peer);
+            if (promise == null) {
+                keep(raisedTo(passed.round()), () -> passOn(passed));
+            } else if (promise.equals(synced)) {
+                passOn(passed);
+            }
         }
     }
 
@@ -53,6 +77,12 @@ public final class RecoveryRounds {
             return;
         }
         Adoption offered = request.plan().adoption();
+        if (givesUpConfirmed(offered.block().header())) {
+            host.monitor()
+                    .warn(
+                            "this executor refuses the members' plan of a recovery, which gives up a confirmed block. Draft a new stop");
+            return;
+        }
         RecoveryPromise raised = raisedTo(offered.round());
         Adoption last = raised.adopted();
         boolean isFree = offered.round() == raised.round() && (last == null || last.round() < offered.round());
@@ -71,10 +101,41 @@ public final class RecoveryRounds {
     void enter(NodeIdentity next) {
         identity = next;
         promise = null;
+        stop = null;
+        stoppedPeers.clear();
+    }
+
+    void onEchoed(NodeId peer) {
+        stoppedPeers.remove(peer);
+    }
+
+    void repeatStop() {
+        if (stop != null) {
+            host.network().sendToAll(identity.others(Layer.EXECUTION), new StopRequest(0, stop, 0));
+        }
     }
 
     boolean isStopped() {
         return promise != null;
+    }
+
+    private void passOn(Stop kept) {
+        if (stop == null) {
+            stop = kept;
+            repeatStop();
+        }
+    }
+
+    /** A plan's reports may be older than the loss of their signers' disks, after which the ledger went on. */
+    private boolean givesUpConfirmed(BlockHeader opening) {
+        long baseHeight = opening.height() - 1;
+        long height = Math.min(
+                confirmedHeight.getAsLong(), opensNothing(log.top()) ? log.top().height() - 1 : Long.MAX_VALUE);
+        if (height > baseHeight) {
+            return !opening.digest().equals(log.digest(height));
+        }
+        return height == baseHeight
+                && !opening.parent().equals(Objects.requireNonNullElse(log.digest(height), opening.parent()));
     }
 
     private RecoveryPromise raisedTo(int round) {
@@ -121,8 +182,10 @@ public final class RecoveryRounds {
         }
         BlockHeader base = block == null ? BlockHeader.first(identity.epoch()) : block.header();
         // A tip below the echoed one has left that for a confirmed block, and so the echoed one never can be.
-        boolean whole =
-                state.standing() == LogState.Standing.INTACT && height >= Math.min(kept.echoedHeight(), highest);
+        // Until n − f have stopped, this node could lose its disk, become intact again, and help to confirm more.
+        boolean whole = state.standing() == LogState.Standing.INTACT
+                && height >= Math.min(kept.echoedHeight(), highest)
+                && stoppedPeers.size() + 1 >= identity.epoch().execution().liveQuorum();
         Adoption adopted = kept.adopted();
         Hash opening = identity.verifier().opening().digest();
         host.network()

@@ -1,6 +1,8 @@
 package granary.protocol.membership;
 
 import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.limit.SharedRate;
 import granary.protocol.message.Message;
@@ -53,7 +55,9 @@ final class RecoveryGate {
     }
 
     private boolean affords(Peer sender, long signatures) {
-        if (!(sender instanceof ClientId) || !rate.allows(sender)) {
+        boolean maySend =
+                sender instanceof ClientId || (sender instanceof NodeId node && node.layer() == Layer.EXECUTION);
+        if (!maySend || !rate.allows(sender)) {
             return false;
         }
         rate.charge(sender, signatures);

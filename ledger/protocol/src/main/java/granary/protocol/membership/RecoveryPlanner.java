@@ -20,12 +20,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -51,6 +53,8 @@ public final class RecoveryPlanner {
 
     /** The same answers, by the height that was asked about. */
     private final Map<Long, Map<NodeId, Reported>> probes = new HashMap<>();
+
+    private final Set<NodeId> everWhole = new HashSet<>();
 
     public RecoveryPlanner(Verifier verifier, Amendment amendment, int round) {
         this.verifier = verifier;
@@ -89,6 +93,10 @@ public final class RecoveryPlanner {
         if (answer.report().signer() == executor.index()
                 && verifier.recoveries().isGenuine(answer.report(), round)
                 && provesItsBlock(answer)) {
+            if (answer.report().statement().whole() && everWhole.add(executor)) {
+                // Its earlier answers may be from before it knew that enough of its peers had stopped.
+                probes.values().forEach(asked -> asked.remove(executor));
+            }
             answers.computeIfAbsent(executor, _ -> new TreeMap<>())
                     .put(baseOf(answer).height(), answer);
             probes.computeIfAbsent(askedHeight, _ -> new TreeMap<>()).put(executor, answer);

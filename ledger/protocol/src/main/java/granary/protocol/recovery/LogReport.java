@@ -12,7 +12,7 @@ import granary.protocol.genesis.Signed;
  * A stopped executor's word that a block is in its synced log, has passed its time check, and extends all that it knows to be confirmed.
  *
  * @param opening with the round, names the stop that it answers
- * @param whole whether the log is intact, and the base also extends all that the executor has echoed
+ * @param whole whether the log is intact, the base also extends all that the executor has echoed, and n − f executors have stopped
  * @param adoptedRound the last round of a recovery in which it echoed an opening block, or zero
  * @param adopted that block's digest, or zeros
  */

@@ -9,7 +9,7 @@ import granary.protocol.wire.generated.EnvelopeProto.Envelope;
 
 /**
  * The kinds of peer that a frame travels between. Decoded, some messages take twenty times their length, so a message of
- * no fixed size is decoded only where an honest peer might have sent it. The small ones are left to the receiver to judge.
+ * no fixed size is decoded only where an honest peer might have sent it. Most small ones are left to the receiver to judge.
  */
 public record Direction(End from, End to) {
     public enum End {
@@ -54,14 +54,14 @@ public record Direction(End from, End to) {
     private boolean carriesStorage(Envelope envelope) {
         return switch (envelope.getStorage().getKindCase()) {
             case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
-            case STRIPE_REQUEST, STRIPE_PIECES -> is(End.HOLDER, End.HOLDER);
+            case STRIPE_REQUEST, STRIPE_PIECES, REPAIRING -> is(End.HOLDER, End.HOLDER);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
             case SEALED -> is(End.EXECUTOR, End.HOLDER);
-            case PIECE_REQUEST, SEAL_REQUEST, REPAIRING, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
+            case PIECE_REQUEST, SEAL_REQUEST, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
         };
     }
 
@@ -95,7 +95,7 @@ public record Direction(End from, End to) {
     private boolean carriesOperator(Envelope envelope) {
         return switch (envelope.getOperator().getKindCase()) {
             case STATUS, EVIDENCE_ITEM -> to == End.MEMBER;
-            case STOP_REQUEST -> from == End.MEMBER;
+            case STOP_REQUEST -> from == End.MEMBER || is(End.EXECUTOR, End.EXECUTOR);
             case ADOPT_REQUEST -> is(End.MEMBER, End.EXECUTOR);
             case ROOTS, RECORDS, REPORTED -> is(End.EXECUTOR, End.MEMBER);
             case STATUS_REQUEST, ROOTS_REQUEST, RECORDS_REQUEST, EVIDENCE_REQUEST -> true;

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No message ends a node or a client, whoever sends it and whatever its fields hold (B2001). */
+@Slow(seconds = 70)
 class ExtremeMessagesTest {
     private static final int LYING_SEAT = 3;
 
@@ -77,8 +78,27 @@ class ExtremeMessagesTest {
         assertSurvives(ledger, liars);
     }
 
+    /** A seat's number may lie beyond the size of its own committee, and of the receiver's (B2201). */
+    @Test
+    void soDoNewcomersOfSeatsThatNoCommitteeHasYet() {
+        Simulation ledger = new Recording().ledger;
+        SimAmendment pending = ledger.replacing(List.of(NodeId.storage(0), NodeId.ordering(4), NodeId.execution(4)));
+        pending.submit(0, pending.signed());
+        List<SimProcess> liars = List.copyOf(pending.newcomers().stream()
+                .filter(node -> node.id().index() == 4)
+                .toList());
+        liars.forEach(SimProcess::start);
+        ledger.world().runFor(1000);
+
+        assertSurvives(ledger, liars);
+
+        pending.newcomers().forEach(SimNode::start);
+        ledger.world().runUntil(pending::isEnacted);
+        ledger.world().runFor(1000);
+        assertSurvives(ledger, liars);
+    }
+
     /** An answer is looked at only if it was asked for, so these take the place of true ones. */
-    @Slow
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void liarsAnswerWithThemWhileNodesCatchUpAndAnEpochEnds(long seed) {

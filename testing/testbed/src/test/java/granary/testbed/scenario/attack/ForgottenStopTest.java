@@ -1,0 +1,76 @@
+package granary.testbed.scenario.attack;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.protocol.message.OperatorMessage.Reported;
+import granary.protocol.message.OperatorMessage.StopRequest;
+import granary.protocol.recovery.LogReport;
+import granary.protocol.recovery.RecoveryPlan;
+import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimRecovery;
+import granary.testbed.sim.SimWorld;
+import granary.testbed.sim.TestGenesis;
+import granary.testbed.sim.ledger.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An executor's report outlasts its disk, on which it kept the members' stop (B2200). */
+class ForgottenStopTest {
+    private final Simulation ledger = Simulation.small(1);
+    private final SimWorld world = ledger.world();
+    private final List<SimNode> asked = ledger.execution().subList(0, 2);
+    private final SimRecovery recovery = new SimRecovery(world, 1);
+
+    ForgottenStopTest() {
+        ledger.checkers().chain().allowForks();
+        ledger.save(ledger.transfer(0, 1, 5));
+        world.allowWaitsOf(30_000);
+    }
+
+    @Test
+    void noReportProvesAnythingWhileEnoughExecutorsCouldGoOn() {
+        world.links().drop(sent -> sent.carries(StopRequest.class) && !asked.contains(sent.to()));
+        var reports = new ArrayList<LogReport>();
+        world.links()
+                .drop(sent -> sent.message() instanceof Reported answer
+                        && reports.add(answer.report().statement()));
+
+        for (int poll = 0; poll < 4; poll++) {
+            recovery.ask();
+            world.runFor(500);
+        }
+
+        assertThat(reports).isNotEmpty().noneMatch(LogReport::whole);
+    }
+
+    @Test
+    void aStopReachesThoseThatWereLeftOutAndOneThatLosesItsDisk() {
+        world.links()
+                .drop(sent -> sent.carries(StopRequest.class)
+                        && !(sent.from() instanceof SimNode)
+                        && !asked.contains(sent.to()));
+        recovery.ask();
+        world.runFor(500);
+
+        asked.getFirst().wipe();
+        world.runFor(5000);
+
+        assertThat(ledger.execution()).allMatch(node -> node.status().detail().contains("have stopped this epoch"));
+    }
+
+    @Test
+    void aPlanFromBeforeTheLedgerWentOnIsRefusedAndANewOneKeepsWhatWasSaved() {
+        RecoveryPlan stale = recovery.gather(false).orElseThrow();
+        ledger.execution().forEach(SimNode::crash);
+        world.runFor(1000);
+        ledger.execution().forEach(SimNode::wipe);
+        long height = ledger.awaitReady().save(ledger.transfer(2, 1, 7)).height();
+
+        recovery.submit(stale, world.epoch().execution().nodes());
+
+        assertThat(world.reaches(recovery::hasEnded, 3000)).isFalse();
+        assertThat(new SimRecovery(world, 2).carryOut(false).height()).isGreaterThan(height);
+        assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
+    }
+}
