@@ -6,6 +6,7 @@ import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
+import granary.localnet.LocalNetwork;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
@@ -219,6 +220,44 @@ class SettlementIT {
     }
 
     @Test
+    void noSpoiledRepeatOfAnyWayToPaySaysThatNothingWasPaid() throws IOException {
+        long payer = funded("", "20");
+        long payee = open(USD, "");
+        String terms = "--from %d --to %d --amount 1 --asset %s".formatted(payer, payee, USD);
+        granary.run("transfer %s --draft ~/way.json", terms).done();
+        granary.offline("trade sign ~/way.json --yes").done();
+        Files.writeString(dir.resolve("way.csv"), "from,to,amount,asset\n%d,%d,1,%s\n".formatted(payer, payee, USD));
+        Files.writeString(dir.resolve("way.txt"), "serial,asset,balance\n7000,UNIT@0,0\n");
+        List<String> ways = Stream.of(
+                        "transfer %s --id %s".formatted(terms, idAt(0)),
+                        "hold place %s --poster 7 --releaser 7 --expires +1d --id %s".formatted(terms, idAt(0)),
+                        "asset issue %s --to %d --amount 1 --id %s".formatted(USD, payee, idAt(0)),
+                        "trade submit ~/way.json",
+                        "pay ~/way.csv",
+                        "account import ~/way.txt --member 38")
+                .map(way -> way.replace("~", dir.toString()))
+                .toList();
+        Terminal keyless;
+        try (var network = LocalNetwork.open(dir)) {
+            keyless = Terminal.ofMember(dir.resolve("keyless"), network, 38);
+        }
+
+        for (String way : ways) {
+            granary.run(way).done();
+
+            assertThat(List.of(
+                            keyless.run(way),
+                            new Terminal(dir.resolve("unmounted")).run(way),
+                            granary.run(way + " --reciept r.json"),
+                            granary.run(way.replace("/way.", "/gone.").replace(" --asset " + USD, ""))))
+                    .as(way)
+                    .extracting(Terminal.Ended::exitCode)
+                    .isSubsetOf(ExitCode.DONE, ExitCode.UNKNOWN);
+        }
+        assertThat(balance(payee)).isEqualTo("4.00");
+    }
+
+    @Test
     void aRetryThatIsBuiltAnewAndMeetsItsFirstTryIsNoRefusal() throws IOException {
         TransactionId id = idAt(0);
         String open = "account open --member 39 --asset UNIT@0 --id " + id;
@@ -268,7 +307,11 @@ class SettlementIT {
             ids.values().forEach(this::awaitEndOfWindow);
         } while (paid.exitCode() != ExitCode.DONE);
 
-        granary.run("trade renew ~/used" + leftMillis).wasStoppedInDoubt("another transaction");
+        assertThat(granary.run("trade renew ~/used" + leftMillis)
+                        .json(ExitCode.REFUSED)
+                        .get("error")
+                        .asString())
+                .contains("another transaction");
         granary.run("trade submit ~/used" + leftMillis).wasRefusedInDoubt("wrong-key");
         granary.run("trade submit ~/unused" + leftMillis).wasRefused("wrong-key");
         granary.run("trade renew ~/unused" + leftMillis).done();

@@ -28,6 +28,11 @@ public final class Ending {
         };
     }
 
+    /** Refuses a request that can be met only while its name has not paid. */
+    public static Ending tooLateAfter(Answer.Settled payment) {
+        return REFUSED;
+    }
+
     public static Ending of(RunTally run) {
         return of(run.isFinal(), run.settled() == run.outcomes().size());
     }

@@ -145,7 +145,7 @@ public final class ReceiptCommand extends BaseCommand implements Callable<Intege
     /** Reads the statement of the id's window, which is the only time in which the transaction can have run. */
     private AccountStatement window(TransactionId id, Timing timing, ClientSession session, CommandDeadline deadline) {
         long fromMillis = Math.max(0, id.opensMillis(timing));
-        if (account < 0 || fromMillis > System.currentTimeMillis()) {
+        if (account < 0 || session.millisUntil(fromMillis, deadline) > 0) {
             throw new SetupException(
                     account < 0 ? "there is no account " + account : "that id's time has not come yet");
         }

@@ -4,7 +4,7 @@ import granary.cli.folder.ClientSession;
 import granary.cli.terminal.CommandDeadline;
 import granary.client.answer.Answer;
 import granary.protocol.crypto.Hash;
-import granary.protocol.state.Outcome;
+import granary.protocol.state.OutcomeProof;
 import granary.protocol.transaction.TransactionKey;
 import java.util.Optional;
 
@@ -19,16 +19,20 @@ record RivalCheck(ClientSession session, CommandDeadline deadline) {
      * @param unlike a transaction under that id which is known to ask for something else
      */
     boolean noneDidTheSame(Answer.Refused refusal, Optional<TransactionKey> unlike) {
-        if (usedIdInVain(refusal) || unlike.filter(this::usedId).isPresent()) {
+        if (isUnpaid(refusal) || unlike.filter(this::usedId).isPresent()) {
             return true;
         }
-        TransactionKey key = refusal.key();
-        if (key.id().closesMillis(session.epoch().timing()) >= System.currentTimeMillis()) {
-            return false;
-        }
-        // No body has this hash. So once the window has closed, it gets the receipt of whatever used the id.
-        Answer ofId = session.outcome(new TransactionKey(key.origin(), key.id(), Hash.ZERO), deadline.remaining());
-        return ofId instanceof Answer.Expired || (ofId instanceof Answer.Refused displaced && usedIdInVain(displaced));
+        boolean hasClosed = refusal.key().id().closesMillis(session.epoch().timing()) < System.currentTimeMillis();
+        return hasClosed && isUnpaid(fateOfId(refusal.key()));
+    }
+
+    /** Returns, once the window has closed, the answer of whichever transaction used this one's id, or an expiry if none did. */
+    Answer fateOfId(TransactionKey key) {
+        // No body has this hash, so it is refused with the receipt of its rival.
+        Answer answer = session.outcome(new TransactionKey(key.origin(), key.id(), Hash.ZERO), deadline.remaining());
+        return answer instanceof Answer.Saved displaced
+                ? Answer.Saved.of(displaced.receipt().key(), OutcomeProof.own(displaced.receipt()))
+                : answer;
     }
 
     private boolean usedId(TransactionKey key) {
@@ -36,8 +40,9 @@ record RivalCheck(ClientSession session, CommandDeadline deadline) {
                 && saved.outcome().usesId();
     }
 
-    private static boolean usedIdInVain(Answer.Refused refusal) {
-        Outcome ofReceipt = refusal.receipt().outcome();
-        return ofReceipt.usesId() && ofReceipt != Outcome.SETTLED;
+    private static boolean isUnpaid(Answer answer) {
+        return answer instanceof Answer.Expired
+                || (answer instanceof Answer.Refused refused
+                        && refused.outcome().usesId());
     }
 }

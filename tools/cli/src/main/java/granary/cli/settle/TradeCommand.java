@@ -26,6 +26,7 @@ import java.io.Console;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -265,14 +266,11 @@ public final class TradeCommand extends BaseCommand {
                     throw new SetupException("it can still run until %s, and with a second draft both might"
                             .formatted(Instant.ofEpochMilli(old.closesMillis())));
                 }
-                switch (session.outcome(old.key(), deadline.remaining())) {
-                    case Answer.Refused refused
-                    when !new RivalCheck(session, deadline).noneDidTheSame(refused, Optional.empty()) ->
-                        throw new SetupException(RivalCheck.DOUBT);
+                switch (new RivalCheck(session, deadline).fateOfId(old.key())) {
                     case Answer.Expired _, Answer.Refused _ -> {}
-                    case Answer.Settled settled ->
-                        throw new SetupException(
-                                "it settled at height " + settled.height() + ", so it needs no renewing");
+                    case Answer.Settled settled -> {
+                        return decline(settled, old);
+                    }
                     case Answer.Unknown _, Answer.Invalid _ ->
                         throw new TradeException(
                                 TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
@@ -281,6 +279,15 @@ public final class TradeCommand extends BaseCommand {
                         common, Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()), file);
                 return Ending.DONE;
             }
+        }
+
+        private Ending decline(Answer.Settled settled, Draft old) {
+            String why = settled.key().equals(old.key())
+                    ? "it settled at height %d, so it needs no renewing".formatted(settled.height())
+                    : "another transaction settled under its id at height %d, and may have done the same. Find out what it did"
+                            .formatted(settled.height());
+            common.print(Map.of("error", why, "outcome", settled.toString()), "Not renewed: " + why + ".");
+            return Ending.tooLateAfter(settled);
         }
 
         /** The banks sign a netting only under the id that its time and its operations give. */
