@@ -15,7 +15,8 @@ To learn its member's number, the gateway opened the folder as a command does, w
 `GatewayConfig.directorySource` is the one list: genesis, the folder's directory, the gateway's, and `contacts`. Commands in that folder start from it too, and give the contacts to all their clients.
 The gateway keeps what it learns in its data folder, and the second write is gone.
 
-The first fix still believed the first f + 1 orderers about the newest epoch, and `MembersIT` failed with "not a member" just after the charter, on a busy machine. The lookup now waits for an epoch that names the key.
+The first fix failed with "not a member". The guess was that the first orderers to answer lagged, so the lookup now waits for an epoch that names the key. That guess was wrong:
+the folder's wallet and payment secret read the directory beside genesis for themselves. They are now given the epoch.
 
 ## Cost
 

@@ -108,7 +108,7 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     @Override
     public PaymentSecret paymentSecret(int member) {
-        return folder.paymentSecret();
+        return folder.paymentSecret(epoch());
     }
 
     @Override
@@ -154,7 +154,7 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     @Override
     public Wallet wallet() {
-        return folder.wallet();
+        return folder.wallet(epoch());
     }
 
     @Override

@@ -33,7 +33,7 @@ public record KeyRotation(MemberFolder folder) {
         Epoch known = folder.epoch();
         boolean isPresent = known.clients().containsKey(folder.memberKey().publicKey());
         // A first key still makes the secret after a charter has replaced it.
-        (isPresent ? folder.paymentSecret() : PaymentSecret.of(known, folder.memberKey())).write(file);
+        (isPresent ? folder.paymentSecret(known) : PaymentSecret.of(known, folder.memberKey())).write(file);
         if (Files.exists(nextKeyFile())) {
             throw new SetupException(
                     "%s has the key %s already. If a charter names it, go on with --finish. Otherwise delete it, since it may have leaked with the present one"

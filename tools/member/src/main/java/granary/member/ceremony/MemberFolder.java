@@ -195,16 +195,16 @@ public final class MemberFolder {
                 .toList();
     }
 
-    /** Returns the member's wallet. The member must have joined a network. */
-    public Wallet wallet() {
-        return new MemberWallet(memberNumber(), memberKey(), accountsKey(), new KeyFolder(dir));
+    /** Returns the member's wallet. The epoch must name its key. */
+    public Wallet wallet(Epoch known) {
+        return new MemberWallet(requireMember(numberIn(known)), memberKey(), accountsKey(), new KeyFolder(dir));
     }
 
     /** Throws unless the folder has the secret under which the member has always paid, or the key that makes it. */
-    public PaymentSecret paymentSecret() {
-        int member = memberNumber();
+    public PaymentSecret paymentSecret(Epoch known) {
+        int member = requireMember(numberIn(known));
         Path file = dir.resolve(PaymentSecret.FILE);
-        return Files.exists(file) ? PaymentSecret.read(file, epoch(), member) : PaymentSecret.of(epoch(), memberKey());
+        return Files.exists(file) ? PaymentSecret.read(file, known, member) : PaymentSecret.of(known, memberKey());
     }
 
     /** Signs only if the member's own part is exactly what it described. Returns how it differs otherwise. */
