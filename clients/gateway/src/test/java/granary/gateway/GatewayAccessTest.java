@@ -87,6 +87,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
                         "assets",
                         "assets/{id}",
                         "holds/{id}",
+                        "keys",
                         "keys/{key}",
                         "members/{member}",
                         "payment-files/{message_id}",
