@@ -262,3 +262,13 @@ describe('a statement', () => {
   test('is not denied to an account that exists', () =>
     assert.rejects(clientOf([accountReply(3, 5n)]).client.statement(2), wrongSubject));
 });
+
+test('following outlasts an outage that is longer than its timeout, and ends at a refusal', async () => {
+  const refusal = Response.json({ code: 'no-token' }, { status: 401 });
+  const { client } = clientOf([...Array(5).fill(new Error('down')), refusal]);
+
+  await assert.rejects(
+    client.follow(0, 0, BRIEFLY).next(),
+    (error) => error instanceof NoAnswerError && error.problem?.status === 401,
+  );
+});

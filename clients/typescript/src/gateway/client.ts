@@ -19,7 +19,7 @@ import { type Answer, answerIn, requirePresent } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
 import { askAcrossEpochs } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
-import { Link, pause, proofIn, type Question, type Reply } from './link.ts';
+import { isWorthRetrying, Link, pause, proofIn, type Question, type Reply } from './link.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
@@ -170,7 +170,7 @@ export class GranaryClient {
     return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
   }
 
-  /** A member's entries as they come, until the signal aborts. To resume, give the last one's `sequence + 1`. */
+  /** A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`. */
   async *follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
     for (let next = cursor; !options?.signal?.aborted; ) {
       try {
@@ -179,7 +179,7 @@ export class GranaryClient {
         yield* page.entries;
         if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
       } catch (error) {
-        if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
+        if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;
       }
     }
   }

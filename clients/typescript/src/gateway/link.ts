@@ -49,7 +49,7 @@ export class Link {
       } catch (error) {
         if (isVerdict(error)) throw new GatewayLiedError(question.about, error);
         if (!(error instanceof NoAnswerError)) throw error;
-        if (!deadline.aborted) last = error;
+        if (!deadline.aborted || error.problem !== undefined) last = error;
         if (!isWorthRetrying(error.problem)) break;
       }
       await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
@@ -104,7 +104,7 @@ export function unprovable(reason: string): NoAnswerError {
   return new NoAnswerError(reason, UNPROVABLE);
 }
 
-function isWorthRetrying(problem: Problem | undefined): boolean {
+export function isWorthRetrying(problem: Problem | undefined): boolean {
   if (problem === UNPROVABLE) return false;
   return problem === undefined || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
 }

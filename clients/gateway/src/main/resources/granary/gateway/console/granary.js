@@ -4711,7 +4711,7 @@ var Link = class {
       } catch (error) {
         if (isVerdict(error)) throw new GatewayLiedError(question.about, error);
         if (!(error instanceof NoAnswerError)) throw error;
-        if (!deadline.aborted) last = error;
+        if (!deadline.aborted || error.problem !== void 0) last = error;
         if (!isWorthRetrying(error.problem)) break;
       }
       await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
@@ -5041,7 +5041,7 @@ var GranaryClient = class {
     const believe = byProof((proof) => verifyFeedPage(this.genesis, member, cursor, proof));
     return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
   }
-  /** A member's entries as they come, until the signal aborts. To resume, give the last one's `sequence + 1`. */
+  /** A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`. */
   async *follow(member, cursor, options) {
     for (let next = cursor; !options?.signal?.aborted; ) {
       try {
@@ -5050,7 +5050,7 @@ var GranaryClient = class {
         yield* page.entries;
         if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
       } catch (error) {
-        if (!(error instanceof NoAnswerError && options?.signal?.aborted)) throw error;
+        if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;
       }
     }
   }
