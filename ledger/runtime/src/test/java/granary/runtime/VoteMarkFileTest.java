@@ -13,6 +13,7 @@ import granary.protocol.port.Workers;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import granary.runtime.disk.VoteMarkFile;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +94,20 @@ class VoteMarkFileTest {
                 .isNull();
         assertThat(open(copy.voteMark(network, ORDERER)).found()).isNull();
         assertThat(open(mark()).found()).as("the original").isEqualTo(STAMP);
+    }
+
+    @Test
+    @KnownBug(value = "B2210", failsWith = "the restored mark")
+    void restoredCopyIsOldAfterAReboot() throws IOException {
+        mark().write(new Stamp(-77, 4));
+        NodeFiles copy = copy();
+        open(mark()).write(STAMP, () -> {});
+
+        deleteNotes();
+
+        assertThat(open(copy.voteMark(network, ORDERER)).found())
+                .as("the restored mark")
+                .isNull();
     }
 
     @Test

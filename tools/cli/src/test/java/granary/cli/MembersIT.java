@@ -124,6 +124,12 @@ class MembersIT {
 
             assertThat(List.of(auditor, orchard))
                     .allMatch(gone -> gone.offline("balance 0 --timeout 3").exitCode() == ExitCode.UNKNOWN);
+            // Orchard's key is neither its first nor a present one, but its folder has the secret.
+            Files.copy(
+                    granary.dir().resolve("directory"),
+                    orchard.dir().resolve("directory"),
+                    StandardCopyOption.REPLACE_EXISTING);
+            orchard.offline("charter rekey").done();
             assertThat(granary.run("trade submit ~/open.json").done()).isEqualTo(opened);
             granary.run("hold release " + hold).done();
             granary.run("hold release "
