@@ -29,6 +29,7 @@ import granary.gateway.api.Receipts;
 import granary.gateway.api.RouteAllowances;
 import granary.gateway.api.RunRoutes;
 import granary.gateway.api.StateRoutes;
+import granary.gateway.api.StorageProbe;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
 import granary.gateway.http.ConnectionTable;
@@ -233,6 +234,7 @@ public final class Gateway implements AutoCloseable {
                         credentials.genesisFile(),
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client()),
+                        StorageProbe.of(services),
                         keyReadiness,
                         revocations),
                 new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),

@@ -2,10 +2,12 @@ package granary.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.keys.PaymentKeys;
 import granary.client.keys.PaymentSecret;
 import granary.gateway.access.Permission;
 import granary.gateway.access.Revocations;
 import granary.gateway.access.TokenGrant;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -110,6 +112,54 @@ class RevocationTest extends SilentLedgerFixture {
         assertThat(isLetIn(token)).isTrue();
     }
 
+    /** B2014. */
+    @Test
+    void aGatewayThatIsCutOffShowsItsMetricsOnlyToItsOperator() {
+        String token = createAndCutOff();
+
+        assertThat(Stream.of(token, token())
+                        .map(each -> send(request("/metrics").header("Authorization", "Bearer " + each))
+                                .statusCode()))
+                .containsExactly(503, 200);
+    }
+
+    /** B2050. A stream makes this check between its comments. */
+    @Test
+    void aTokenThatCannotBeConfirmedIsNotKeptForAllItsWait() {
+        String token = createAndCutOff();
+
+        assertThat(code(send(request("/v1/accounts/0?wait=100")
+                        .header("Authorization", "Bearer " + token)
+                        .timeout(Duration.ofSeconds(30)))))
+                .isEqualTo("unanswered");
+    }
+
+    @Test
+    void aSiblingsTokenFilesUndoNoRevocationThatTheLedgerLacks() throws IOException {
+        String stolen = create("stolen");
+        Path file = config.tokens().folder().resolve("stolen.json");
+        String siblings = Files.readString(file);
+        gateway.close();
+        config.tokens().revoke("stolen");
+
+        Files.writeString(file, siblings);
+        restartWith("");
+
+        assertThat(isLetIn(stolen)).isFalse();
+    }
+
+    /** B2010. To a machine whose clock is fast, the ledger seems to lag. */
+    @Test
+    void theWaitAfterARevocationDoesNotDependOnTheLocalClock() {
+        ledger.lag = Duration.ofMinutes(5);
+        try (var log = PaymentKeys.open(backup, ledger, credentials().claimant().in(KeyLog.TOKENS))) {
+            var revocations = new Revocations(log, log.claimant().secret());
+
+            assertThat(revocations.revoke(sha256("stolen"), PaymentKeys.within(Duration.ofMinutes(1))))
+                    .isPositive();
+        }
+    }
+
     /** B783. */
     @Test
     void aTokenIsServedOverTheSlowestLinksThatCarryReads() throws IOException {
@@ -158,6 +208,15 @@ class RevocationTest extends SilentLedgerFixture {
 
     private String create(String name) {
         return config.tokens().create(name, TokenGrant.unlimited(Permission.READ), Optional.empty());
+    }
+
+    private String createAndCutOff() {
+        String token = create("reader");
+        ledger.lag = Revocations.MAX_AGE.plusSeconds(1);
+        await(() -> code(send(request("/v1/genesis").header("Authorization", "Bearer " + token)))
+                .equals("unanswered"));
+        ledger.cut = true;
+        return token;
     }
 
     private boolean isLetIn(String token) {

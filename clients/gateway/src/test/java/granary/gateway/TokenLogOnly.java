@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /** A ledger that keeps the log of tokens, and answers nothing else. It outlasts the gateways that use it. */
@@ -27,9 +28,11 @@ final class TokenLogOnly implements KeyLedger {
     /** How far its time is behind the clock, as after a halt. */
     volatile Duration lag = Duration.ZERO;
 
+    volatile boolean cut;
+
     @Override
     public CompletableFuture<KeyLogReading> keyLog(int member, KeyLog log, long from, Duration wait, Duration timeout) {
-        return log == KeyLog.TOKENS
+        return log == KeyLog.TOKENS && !cut
                 ? CompletableFuture.supplyAsync(
                         () -> page((int) from),
                         CompletableFuture.delayedExecutor(wait.isZero() ? 0 : POLL_MILLIS, TimeUnit.MILLISECONDS))
@@ -45,12 +48,12 @@ final class TokenLogOnly implements KeyLedger {
 
     @Override
     public CompletableFuture<Long> raiseFloorToPresent(Duration timeout) {
-        return CompletableFuture.completedFuture(0L);
+        return cut ? CompletableFuture.failedFuture(new TimeoutException()) : CompletableFuture.completedFuture(0L);
     }
 
     @Override
     public long floor() {
-        return 0;
+        return cut ? Long.MAX_VALUE : 0;
     }
 
     synchronized boolean has(PaymentKey key) {

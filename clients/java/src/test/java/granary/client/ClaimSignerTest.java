@@ -12,10 +12,15 @@ import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
+import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
+import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Verdict;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +61,39 @@ class ClaimSignerTest {
 
         assertThatThrownBy(() -> claims.sign(plain)).isInstanceOf(IllegalArgumentException.class);
         assertThat(sign(claims, 2)).hasSize(2);
+    }
+
+    /** B2049. */
+    @Test
+    void aTransactionWithNoRoomForASharedSignatureGetsItsOwn() {
+        var claims = new ClaimSigner(SampleGenesis.GENESIS, MEMBER, gate::thenRunAsync);
+        TransactionBody small = keyed(1000).body();
+        var keys = new Keyring(
+                1,
+                IntStream.range(0, 8)
+                        .mapToObj(index -> SampleGenesis.signer("key " + index).publicKey())
+                        .toList());
+        BiFunction<Integer, Integer, Transaction> padded = (rekeys, memoBytes) -> Transaction.signAlone(
+                SampleGenesis.GENESIS,
+                new TransactionBody(
+                        small.networkTag(),
+                        small.id(),
+                        small.origin(),
+                        small.signers(),
+                        Collections.nCopies(rekeys, new Operation.Rekey(0, keys)),
+                        "",
+                        Bytes.wrap(new byte[memoBytes]),
+                        small.claim()),
+                FARMER);
+        int room = Transaction.MAX_BYTES - padded.apply(27, 0).bytes().length();
+
+        CompletableFuture<Transaction> large = claims.sign(padded.apply(27, room));
+
+        assertThat(sign(claims, 7)).hasSize(7);
+        assertThat(SampleGenesis.VERIFIER
+                        .batches()
+                        .transactions(List.of(large.join().bytes())))
+                .allMatch(Verdict::holds);
     }
 
     private List<Transaction> sign(ClaimSigner claims, int count) {

@@ -7,6 +7,7 @@ import granary.protocol.charter.SignedAddress;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.membership.Directory;
@@ -72,6 +73,11 @@ public final class OperatorClient implements AutoCloseable {
 
     public static OperatorClient connect(ClientRuntime runtime, DirectorySource source, Signer clientKey) {
         return new OperatorClient(runtime.host(source, clientKey, _ -> true, RequestMachine::new));
+    }
+
+    /** Connects to the nodes of one layer only. */
+    public static OperatorClient connect(ClientRuntime runtime, DirectorySource source, Signer clientKey, Layer layer) {
+        return new OperatorClient(runtime.host(source, clientKey, node -> node.layer() == layer, RequestMachine::new));
     }
 
     /** The newest directory that the client has learnt of. Unlike the answers, it has been verified. */

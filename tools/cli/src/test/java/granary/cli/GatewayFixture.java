@@ -167,14 +167,14 @@ abstract class GatewayFixture {
     }
 
     /** The caller gives up while the ledger is halted, and the bulk's opening is saved afterwards. */
-    void openWithoutPaying(String key, String orders) {
+    void openWithoutPaying(GatewayCaller caller, String key, String orders) {
         assertThat(whileHalted(() ->
-                        gateway.signed(BULK + "?wait=2", key, orders).join().status()))
+                        caller.signed(BULK + "?wait=2", key, orders).join().status()))
                 .isEqualTo(202);
-        while (gateway.get("/v1/keys/" + key).status() == 404) {
+        while (caller.getWithToken("/v1/keys/" + key).status() == 404) {
             Thread.onSpinWait();
         }
-        assertThat(gateway.get("/v1/keys/" + key).ok().get("outcome").asString())
+        assertThat(caller.getWithToken("/v1/keys/" + key).ok().get("outcome").asString())
                 .isEqualTo("unknown");
     }
 

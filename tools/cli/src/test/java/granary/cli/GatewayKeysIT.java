@@ -8,8 +8,10 @@ import granary.client.answer.Answer;
 import granary.client.file.FileVerdict;
 import granary.client.file.ReceiptFile;
 import granary.client.keys.KeyedNote;
+import granary.client.keys.PaymentKeys;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
@@ -21,12 +23,14 @@ import granary.protocol.transaction.TransactionId;
 import granary.testkit.Slow;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -155,10 +159,26 @@ class GatewayKeysIT extends GatewayFixture {
         gateway.get("/ready").ok();
     }
 
+    /** B2050. */
+    @Test
+    void aGatewayIsNotReadyWithoutAQuorumOfStorage() {
+        List<NodeId> holders = network.genesis().storage().nodes().subList(0, 2);
+        Supplier<Duration> patience = PaymentKeys.within(TIMEOUT.dividedBy(2));
+        network.pause(holders);
+        try {
+            while (!gateway.get("/ready").text().contains("storage")) {
+                assertThat(patience.get()).isPositive();
+            }
+        } finally {
+            network.resume(holders);
+        }
+        gateway.signed(TRANSFERS, transfer(90, 91, "1")).ok();
+    }
+
     @Test
     void whatIsLeftOfABulkIsCancelledOnlyByATokenForItsPayers() {
         String orders = bulk(3, _ -> transfer(40, 41, "5"));
-        openWithoutPaying("begun", orders);
+        openWithoutPaying(gateway, "begun", orders);
 
         try (GatewayCaller stranger = callerWith("stranger --may sign --accounts 42");
                 GatewayCaller reader = callerWith("reader");
@@ -186,7 +206,7 @@ class GatewayKeysIT extends GatewayFixture {
     @Test
     void aTransferOfABulkThatThisGatewayCannotSignStaysOpenAndTheOthersPay() {
         String orders = bulk(2, place -> transfer(50 + place, 52, "5"));
-        openWithoutPaying("rekeyed", orders);
+        openWithoutPaying(gateway, "rekeyed", orders);
         gateway.operate("{'type': 'rekey', 'account': 50, 'keys': ['%s']}".formatted(keyOf(5000)))
                 .ok();
 

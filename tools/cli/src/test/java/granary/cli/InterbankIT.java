@@ -303,6 +303,63 @@ class InterbankIT extends GatewayFixture {
         }
     }
 
+    /** B2042. */
+    @Test
+    void anOwnerThatDeclinesOneRouteOfABulkEndsNoOtherTransfer() throws IOException {
+        south.offerRouteTo(north);
+        String savings = code + "@42";
+        define(savings, 42);
+        long out = south.funded(savings, " --owner route", "500.00");
+        long saver = south.open(savings, "");
+        south.terminal.run("route add --in %d --out %d", south.in, out).done();
+        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route"));
+        north.addRoute(south.in, out, south.url()).done();
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(2, place -> transfer(north.customer, place == 0 ? saver : south.customer, "1.00"));
+        caller.signed(BULK, orders).ok();
+        openWithoutPaying(caller, code, orders);
+
+        south.terminal.offline("route remove " + north.asset + " " + savings).done();
+
+        assertThat(caller.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
+                .containsExactly("refused:no-route", "settled");
+    }
+
+    /** B2043. */
+    @Test
+    void aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem() throws IOException {
+        south.offerRouteTo(north);
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
+        caller.signed(BULK, orders).ok();
+        openWithoutPaying(caller, code, orders);
+
+        for (String name : List.of("routes.json", "token")) {
+            Path file = north.terminal.dir().resolve(name);
+            String content = Files.readString(file);
+            Files.writeString(file, "[]");
+            caller.signed(BULK, code, orders).join().problem("signer-unavailable");
+            Files.writeString(file, content);
+        }
+
+        assertThat(caller.signed(BULK, code, orders).join().ok().get("settled").intValue())
+                .isEqualTo(2);
+    }
+
+    /** B2014. */
+    @Test
+    void aTokenCannotFindARoutesBalanceWithRequestsThatCannotPay() throws IOException {
+        south.offerRouteTo(north);
+        GatewayCaller caller = north.caller("pay --may sign --accounts " + north.customer);
+
+        caller.signed(BULK, bulk(2, place -> transfer(north.customer, south.customer, place == 0 ? "500.01" : "0.001")))
+                .problem("wrong-scale");
+        caller.signed(TRANSFERS, transfer(north.customer, south.customer, "1000.01"))
+                .problem("refused:insufficient-funds");
+        caller.signed(TRANSFERS, transfer(north.customer, south.customer, "500.01"))
+                .problem("no-route");
+    }
+
     @Test
     void anOfferedRouteNeverPaysOutOfThePayersOwnAccount() throws IOException {
         south.offerRouteTo(north);

@@ -116,6 +116,27 @@ class ReplicasIT extends ReplicasFixture {
                 .isEqualTo(before + 32);
     }
 
+    /** B2045. */
+    @Test
+    void openingsWithIdsOfTheirOwnEachGetANumberToo() {
+        var random = new SplittableRandom(3);
+        String opening =
+                "{'id': '%s', 'operations': [{'type': 'open-account', 'member': %d, 'asset': 'UNIT@0', 'keys': ['%s']}]}";
+
+        List<CompletableFuture<Reply>> replies = IntStream.range(0, 24)
+                .mapToObj(each -> replica(each % 3)
+                        .signed(
+                                OPERATIONS,
+                                "own " + each,
+                                opening.formatted(
+                                        TransactionId.at(System.currentTimeMillis(), random), MEMBER, keyOf(7))))
+                .toList();
+
+        assertThat(replies.stream()
+                        .map(reply -> reply.join().ok().at("/accounts/0").longValue()))
+                .doesNotHaveDuplicates();
+    }
+
     /** The second gateway has a key that the others lack, and its attempt is held up while they find their mistake. */
     @Test
     void aMistakeAtOneGatewayNeverHidesAPaymentThroughAnother() throws IOException {

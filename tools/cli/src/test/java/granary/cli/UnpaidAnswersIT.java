@@ -67,7 +67,7 @@ class UnpaidAnswersIT extends GatewayFixture {
     @Test
     void aBulkThatHasBegunIsNeverToBeCorrected() throws IOException {
         String orders = bulk(3, _ -> transfer(20, 21, "5"));
-        openWithoutPaying("begun", orders);
+        openWithoutPaying(gateway, "begun", orders);
 
         try (GatewayCaller low = callerWith("low --may sign --ceiling UNIT@0=7")) {
             assertThat(retryIn(low.signed(BULK, "begun", orders).join())).isEqualTo("look-up");

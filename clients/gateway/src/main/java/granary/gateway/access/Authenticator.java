@@ -48,13 +48,21 @@ public final class Authenticator {
         return recordOf(token)
                 .map(found -> identity(
                         new ApiCaller(found.name(), found.grant()),
-                        found.isValidAt(Instant.now()) && !revocations.isKnownRevoked(sha256)))
+                        found.isValidAt(Instant.now())
+                                && !tokens.isRetired(sha256)
+                                && !revocations.isKnownRevoked(sha256)))
                 .orElseGet(() -> new Identity(anonymous, Optional.of("?")));
     }
 
     /** Whether no gateway of the member has revoked the token. Throws if the ledger does not show that in time. */
     public boolean isUnrevoked(String authorization, Supplier<Duration> timeLeft) {
         return !revocations.isRevoked(TokenStore.sha256(tokenIn(authorization)), timeLeft);
+    }
+
+    /** Does the same for a monitor, which must see a halt. The operator must also see a gateway that is cut off. */
+    public boolean mayMonitor(String authorization, Supplier<Duration> timeLeft) {
+        String sha256 = TokenStore.sha256(tokenIn(authorization));
+        return sha256.equals(operator.sha256()) || !revocations.isRevokedEvenInAHalt(sha256, timeLeft);
     }
 
     public boolean isOpenToAll(Permission needed) {

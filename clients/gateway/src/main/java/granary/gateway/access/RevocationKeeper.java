@@ -3,7 +3,6 @@ package granary.gateway.access;
 import granary.client.keys.PaymentKeys;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.SignerUnavailableException;
-import granary.runtime.SetupException;
 import granary.runtime.monitor.ThrottledLog;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -64,10 +63,10 @@ public final class RevocationKeeper {
     private void attempt(Runnable step) {
         try {
             step.run();
-        } catch (SetupException e) {
-            failures.warn("tokens", () -> String.valueOf(e.getMessage()));
         } catch (TradeException | SignerUnavailableException _) {
             // The next round tries again.
+        } catch (RuntimeException e) {
+            failures.warn("tokens", () -> String.valueOf(e.getMessage()));
         }
     }
 }

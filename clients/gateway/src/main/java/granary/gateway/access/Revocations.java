@@ -8,8 +8,11 @@ import granary.client.keys.PaymentSecret;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.PaymentKey;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,23 +31,35 @@ public final class Revocations implements RevokedTokens {
     /** The first views after a halt are still old. Under a wrong clock all are, and the caller should soon hear that. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+    /** A view is noticed a little after it came, and must have lapsed {@link #MAX_AGE} after that. */
+    private static final Duration MAX_USE = MAX_AGE.minusSeconds(2);
+
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final PaymentKeys log;
     private final PaymentSecret secret;
-    private volatile @Nullable KeyView last;
+    /** The highest view, and when one of its height was first seen, by the steady clock. */
+    private record Seen(KeyView view, long sinceNanos) {}
+
+    private final AtomicReference<@Nullable Seen> last = new AtomicReference<>();
 
     public Revocations(PaymentKeys log, PaymentSecret secret) {
         this.log = log;
         this.secret = secret;
     }
 
-    /** Writes the note unless it is there, and returns its ledger time. Throws if the ledger does not answer. */
-    public long revoke(String sha256, Supplier<Duration> timeLeft) {
+    /**
+     * Writes the note unless it is there, and returns for how long a gateway that has missed it may still serve the token.
+     * Throws if the ledger does not answer.
+     */
+    public Duration revoke(String sha256, Supplier<Duration> timeLeft) {
         KeyAnswer answer = log.write(List.of(KeyedNote.cancelling(keyOf(sha256))), timeLeft)
                 .getFirst();
         if (answer instanceof KeyAnswer.Used used) {
-            return used.use().timeMillis();
+            long ageMillis = log.latest()
+                    .map(view -> view.timeMillis() - used.use().timeMillis())
+                    .orElse(0L);
+            return MAX_AGE.minusMillis(used.own().isPresent() ? 0 : Math.clamp(ageMillis, 0, MAX_AGE.toMillis()));
         }
         throw new TradeException(TradeException.Reason.UNANSWERED, "the ledger saved no revocation in time");
     }
@@ -53,7 +68,7 @@ public final class Revocations implements RevokedTokens {
     public boolean isKnownRevoked(String sha256) {
         try {
             return Optional.ofNullable(newest())
-                    .flatMap(view -> view.find(keyOf(sha256)))
+                    .flatMap(seen -> seen.view().find(keyOf(sha256)))
                     .isPresent();
         } catch (TradeException _) {
             return false;
@@ -62,50 +77,75 @@ public final class Revocations implements RevokedTokens {
 
     @Override
     public boolean isRevoked(String sha256, Supplier<Duration> timeLeft) {
-        KeyView view = newest();
-        if (view == null) {
-            view = log.view(timeLeft);
+        if (newest() == null) {
+            var _ = remember(log.view(timeLeft));
         }
-        Supplier<Duration> patience = PaymentKeys.within(PATIENCE);
-        while (!isRecent(view) && patience.get().isPositive() && timeLeft.get().isPositive()) {
+        Supplier<Duration> patience = PaymentKeys.within(Collections.min(List.of(PATIENCE, timeLeft.get())));
+        while (obstacle().isPresent() && patience.get().isPositive()) {
             LockSupport.parkNanos(PAUSE.toNanos());
-            view = nextOr(view, timeLeft);
+            awaitNext(patience);
         }
-        if (!isRecent(view)) {
-            throw new TradeException(TradeException.Reason.UNANSWERED, explainAge(view));
+        Seen seen = Objects.requireNonNull(newest());
+        if (!isRecent(seen)) {
+            throw new TradeException(TradeException.Reason.UNANSWERED, explainAge(seen));
         }
-        return view.find(keyOf(sha256)).isPresent();
+        return seen.view().find(keyOf(sha256)).isPresent();
+    }
+
+    @Override
+    public boolean isRevokedEvenInAHalt(String sha256, Supplier<Duration> timeLeft) {
+        Seen seen = newest();
+        return (seen != null && !isRecent(seen) && isPresent(seen.view()))
+                ? seen.view().find(keyOf(sha256)).isPresent()
+                : isRevoked(sha256, timeLeft);
     }
 
     /** Says why no token is served at present, if the log has been read and is too old for that. It never waits. */
     public Optional<String> obstacle() {
-        return Optional.ofNullable(newest()).filter(view -> !isRecent(view)).map(Revocations::explainAge);
+        return Optional.ofNullable(newest()).filter(seen -> !isRecent(seen)).map(Revocations::explainAge);
     }
 
-    private static String explainAge(KeyView view) {
+    private static String explainAge(Seen seen) {
         return ("the ledger's time is %+d s from the gateway's clock, so it cannot tell whether a token has been"
                         + " revoked. The ledger has halted, or that clock is wrong")
-                .formatted((view.timeMillis() - System.currentTimeMillis()) / 1000);
+                .formatted((seen.view().timeMillis() - System.currentTimeMillis()) / 1000);
     }
 
-    private KeyView nextOr(KeyView old, Supplier<Duration> timeLeft) {
+    private void awaitNext(Supplier<Duration> timeLeft) {
         try {
-            return log.view(timeLeft);
+            var _ = remember(log.view(timeLeft));
         } catch (TradeException _) {
-            return old;
+            // The age of the last view says more.
         }
     }
 
-    private @Nullable KeyView newest() {
-        log.latest().ifPresent(view -> last = view);
-        return last;
+    /** Whether the executors have saved nothing since the view. */
+    private boolean isPresent(KeyView view) {
+        try {
+            return log.barrier(PaymentKeys.within(PATIENCE)) <= view.height();
+        } catch (TradeException _) {
+            return false;
+        }
+    }
+
+    private @Nullable Seen newest() {
+        return log.latest().map(this::remember).orElse(last.get());
+    }
+
+    private Seen remember(KeyView view) {
+        return Objects.requireNonNull(last.updateAndGet(
+                seen -> seen == null || view.height() > seen.view().height()
+                        ? new Seen(view, System.nanoTime())
+                        : view.height() == seen.view().height() ? new Seen(view, seen.sinceNanos()) : seen));
     }
 
     private PaymentKey keyOf(String sha256) {
         return secret.key("revoked token", sha256);
     }
 
-    private static boolean isRecent(KeyView view) {
-        return Math.abs(System.currentTimeMillis() - view.timeMillis()) < MAX_AGE.toMillis();
+    /** The steady clock ends the view of a gateway that is cut off, however slow its wall clock is. */
+    private static boolean isRecent(Seen seen) {
+        return Math.abs(System.currentTimeMillis() - seen.view().timeMillis()) < MAX_AGE.toMillis()
+                && System.nanoTime() - seen.sinceNanos() < MAX_USE.toNanos();
     }
 }

@@ -10,4 +10,7 @@ public interface RevokedTokens {
 
     /** Answers from recent knowledge, and throws if there is none in time. */
     boolean isRevoked(String sha256, Supplier<Duration> timeLeft);
+
+    /** Does the same, but also answers from old knowledge if the ledger has saved nothing since. */
+    boolean isRevokedEvenInAHalt(String sha256, Supplier<Duration> timeLeft);
 }

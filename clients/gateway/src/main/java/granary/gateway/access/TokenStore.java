@@ -37,7 +37,7 @@ public record TokenStore(Path folder) {
     private static final Pattern TOKEN = Pattern.compile("granary_(" + NAME + ")_[0-9a-f]{64}");
     private static final String SUFFIX = ".json";
 
-    /** An empty file, named by a hash, stands for a revoked token that has no file, until the ledger has its note. */
+    /** An empty file, named by a hash, stands for a revoked token until the ledger has its note. */
     private static final String RETIRED = ".retired";
 
     /**
@@ -55,11 +55,15 @@ public record TokenStore(Path folder) {
 
     /** Revokes the token in this folder, durably. Other gateways learn of that only from {@link Revocations}. */
     public IssuedToken revoke(String name) {
-        IssuedToken revoked = find(name)
-                .orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder))
-                .revokedAt(now());
+        IssuedToken revoked = named(name).revokedAt(now());
+        // A sibling's file may be copied over this one before the ledger has heard.
+        retire(revoked.sha256());
         write(revoked, true);
         return revoked;
+    }
+
+    public IssuedToken named(String name) {
+        return find(name).orElseThrow(() -> new SetupException("there is no token '" + name + "' in " + folder));
     }
 
     public List<IssuedToken> all() {

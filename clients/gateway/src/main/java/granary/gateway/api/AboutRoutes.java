@@ -28,6 +28,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -38,6 +40,7 @@ public record AboutRoutes(
         Path genesisFile,
         Optional<Instant> certificateExpires,
         GatewayReadiness readiness,
+        StorageProbe storage,
         KeyReadiness keys,
         Revocations revocations)
         implements RouteGroup {
@@ -73,6 +76,11 @@ public record AboutRoutes(
     }
 
     private void ready(ApiCall call) {
+        CompletableFuture<Boolean> stored = storage.check()
+                .completeOnTimeout(
+                        false,
+                        GatewayReadiness.ANSWER_WITHIN.minus(call.elapsed()).toNanos(),
+                        TimeUnit.NANOSECONDS);
         if (services.keys().of(KeyLog.REQUESTS).progress().ready()) {
             refreshIdleLogs();
         }
@@ -81,6 +89,8 @@ public record AboutRoutes(
             throw Problem.UNANSWERED.because(obstacle.get());
         } else if (!readiness.check(call.elapsed()).join()) {
             throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
+        } else if (!stored.join()) {
+            throw Problem.UNANSWERED.because("too few storage nodes answer, so nothing can be paid");
         }
         call.answer(Json.object().put("ready", true));
     }
@@ -126,12 +136,13 @@ public record AboutRoutes(
         page.gauge(
                         "granary_gateway_ready",
                         "1 if it can pay, and its last check proved a fresh answer. Each scrape begins a check.")
-                .sample(obstacleToPaying().isEmpty() && readiness.wasReady() ? 1 : 0);
+                .sample(obstacleToPaying().isEmpty() && readiness.wasReady() && !storage.wasShort() ? 1 : 0);
         page.gauge("granary_gateway_keys_read", "Uses of the member's payment keys that its cache has.")
                 .sample(progress.read());
         page.gauge("granary_gateway_keys_unread", "Uses of the member's payment keys that it has yet to read.")
                 .sample(progress.size() - progress.read());
         var _ = readiness.check();
+        var _ = storage.check();
         page.gauge("granary_gateway_certificate_expiry_seconds", "When its TLS certificate expires, if it has one.");
         certificateExpires.ifPresent(time -> page.seconds(time.toEpochMilli()));
         page.counter(

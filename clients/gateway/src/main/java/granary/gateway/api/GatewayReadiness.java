@@ -17,7 +17,7 @@ public final class GatewayReadiness {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     /** The client's timeout runs on the client's thread, which callers can keep busy. This one does not. */
-    private static final Duration ANSWER_WITHIN = Duration.ofSeconds(4);
+    static final Duration ANSWER_WITHIN = Duration.ofSeconds(4);
 
     /** A busy gateway needs the most slack, and is the likeliest to have proven another's read by then. */
     private static final Duration FIRST_LOOK_AFTER = Duration.ofSeconds(1);

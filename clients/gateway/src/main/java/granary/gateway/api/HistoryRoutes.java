@@ -88,6 +88,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         try {
             OutputStream out = call.context().res().getOutputStream();
             write(out, "retry: " + PAUSE.toMillis());
+
             while (call.isStillAdmitted()) {
                 cursor = relay(call, out, member, cursor);
             }
@@ -101,7 +102,9 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     private long relay(ApiCall call, OutputStream out, int member, long cursor)
             throws IOException, InterruptedException {
         try {
+            // A stream never says that there is no more, so an old page only delays it.
             FeedPage page = services.client()
+                    .atFloor()
                     .feed(member, cursor, WAIT_FOR_NEWS, PAGE_TIMEOUT)
                     .join();
             if (page.size() == 0) {

@@ -9,6 +9,7 @@ import granary.gateway.http.RequestFields;
 import granary.gateway.keys.KeyChain;
 import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Claim;
+import granary.protocol.keys.PaymentKey;
 import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.Operation;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -76,9 +78,7 @@ final class OperationsRequest implements PaymentRequest {
             // This throws, and names those who have not signed.
             var _ = draft.signedBy(signers).transaction();
         }
-        Claim claim = mayTakeOtherNumbers(operations, proofBundle)
-                ? KeyChain.passingOnIfNumberIsTaken(stamp.claim())
-                : stamp.claim();
+        Claim claim = mayTakeOtherNumbers(operations, proofBundle) ? yieldingNumbers(stamp.claim()) : stamp.claim();
         return new TreeMap<>(Map.of(
                 0,
                 Transaction.signTogether(means.genesis(), List.of(draft.body().withClaim(claim)), signers)
@@ -121,7 +121,6 @@ final class OperationsRequest implements PaymentRequest {
     private boolean mayTakeOtherNumbers(List<Operation> operations, ProofBundle proofBundle) {
         Set<Long> chosen = numbers.chosen();
         return !chosen.isEmpty()
-                && labels.id().isEmpty()
                 && numbersNamed().noneMatch(chosen::contains)
                 && operations.stream().noneMatch(operation -> switch (operation) {
                     case Operation.OpenAccount opening ->
@@ -137,6 +136,27 @@ final class OperationsRequest implements PaymentRequest {
                                 .isPresent();
                     default -> false;
                 });
+    }
+
+    /**
+     * The numbers are guards of the claim, so the loser of a race is refused before it uses its id, which may be the
+     * caller's. Only a request with no id can also be tried again after an opening that had no such guard.
+     */
+    private Claim yieldingNumbers(Claim claim) {
+        Stream<PaymentKey> guards = numbers.chosen().stream()
+                .sorted()
+                .map(means.services().requestKeys().names()::accountNumber);
+        var guarded = new Claim(
+                claim.member(),
+                claim.log(),
+                claim.memberKey(),
+                claim.sinceMillis(),
+                Stream.concat(claim.keys().stream(), guards)
+                        .limit(Claim.MAX_KEYS)
+                        .toList(),
+                claim.fingerprint(),
+                claim.detail());
+        return labels.id().isEmpty() ? KeyChain.passingOnIfNumberIsTaken(guarded) : guarded;
     }
 
     private LongStream numbersNamed() {

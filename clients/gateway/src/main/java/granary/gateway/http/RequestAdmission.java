@@ -183,11 +183,13 @@ public final class RequestAdmission {
                 && isUnrevoked(context, notes.requestClass().orElseThrow(), timeLeft);
     }
 
-    /** A token that the request does not need is not confirmed. Nor is a monitor's, which must see a halt. */
+    /** A token that the request does not need is not confirmed. */
     private boolean isUnrevoked(Context context, RequestClass requestClass, Supplier<Duration> timeLeft) {
-        return requestClass == RequestClass.MONITORING
-                || authenticator.isOpenToAll(requestClass.needs)
-                || authenticator.isUnrevoked(String.valueOf(context.header("Authorization")), timeLeft);
+        String authorization = String.valueOf(context.header("Authorization"));
+        return authenticator.isOpenToAll(requestClass.needs)
+                || (requestClass == RequestClass.MONITORING
+                        ? authenticator.mayMonitor(authorization, timeLeft)
+                        : authenticator.isUnrevoked(authorization, timeLeft));
     }
 
     void store(ApiCaller caller, long storedBytes) {

@@ -33,6 +33,11 @@ public record RequestNames(PaymentSecret secret) {
         return secret.key("bulk's route", out -> out.put(bulk).text(route));
     }
 
+    /** Names a guard of the transaction that opens an account whose number a gateway chose. */
+    public PaymentKey accountNumber(long number) {
+        return secret.key("account number", out -> out.i64(number));
+    }
+
     PaymentKey link(String name, int index) {
         return secret.key("request", out -> out.text(name).i32(index));
     }

@@ -23,6 +23,11 @@ final class NoTokens implements RevokedTokens {
     }
 
     @Override
+    public boolean isRevokedEvenInAHalt(String sha256, Supplier<Duration> timeLeft) {
+        return false;
+    }
+
+    @Override
     public boolean isRevoked(String sha256, Supplier<Duration> timeLeft) {
         return true;
     }

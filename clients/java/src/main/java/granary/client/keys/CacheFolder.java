@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,12 +22,16 @@ final class CacheFolder implements AutoCloseable {
     /** Closing a second channel to a locked file would release this process's lock on it. */
     private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
-    private final Path path;
-    private final FileChannel lock;
+    private record Place(Path path, FileChannel lock, Object lockFileKey) {}
 
-    private CacheFolder(Path path, FileChannel lock) {
-        this.path = path;
-        this.lock = lock;
+    private final Path parent;
+    private final String name;
+    private volatile Place place;
+
+    private CacheFolder(Path parent, String name) {
+        this.parent = parent;
+        this.name = name;
+        place = lockFreePlace(parent, name);
     }
 
     static CacheFolder take(Path parent, Claimant claimant) {
@@ -35,17 +40,19 @@ final class CacheFolder implements AutoCloseable {
                         claimant.log().name().toLowerCase(Locale.ROOT),
                         claimant.member(),
                         claimant.genesis().network());
+        return new CacheFolder(parent, name);
+    }
+
+    private static Place lockFreePlace(Path parent, String name) {
         try {
             Path real = Files.createDirectories(parent).toRealPath();
             for (int number = 0; ; number++) {
                 Path path = real.resolve(name + "-" + number);
                 if (HELD.add(path)) {
-                    FileChannel lock = FileChannel.open(
-                            real.resolve(name + "-" + number + ".lock"),
-                            StandardOpenOption.CREATE,
-                            StandardOpenOption.WRITE);
+                    FileChannel lock =
+                            FileChannel.open(lockFileOf(path), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                     if (lock.tryLock() != null) {
-                        return new CacheFolder(path, lock);
+                        return new Place(path, lock, lockFileKeyOf(path));
                     }
                     lock.close();
                     HELD.remove(path);
@@ -56,18 +63,30 @@ final class CacheFolder implements AutoCloseable {
         }
     }
 
-    /** Creates the folder if it is not there, as after somebody has deleted the cache under a running payer. */
+    /** Somebody may have deleted the cache under a running payer, and another process may have taken its place since. */
     Path path() {
+        if (!isLocked()) {
+            release(place);
+            place = lockFreePlace(parent, name);
+        }
         try {
-            return Files.createDirectories(path);
+            return Files.createDirectories(place.path());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    private boolean isLocked() {
+        try {
+            return place.lock().isOpen() && lockFileKeyOf(place.path()).equals(place.lockFileKey());
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     void empty() {
         try {
-            Folders.delete(path);
+            Folders.delete(path());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -75,17 +94,31 @@ final class CacheFolder implements AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            lock.close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        } finally {
-            HELD.remove(path);
-        }
+        release(place);
     }
 
     @Override
     public String toString() {
-        return path.toString();
+        return place.path().toString();
+    }
+
+    private static void release(Place place) {
+        if (place.lock().isOpen()) {
+            try {
+                place.lock().close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            } finally {
+                HELD.remove(place.path());
+            }
+        }
+    }
+
+    private static Path lockFileOf(Path path) {
+        return Path.of(path + ".lock");
+    }
+
+    private static Object lockFileKeyOf(Path path) throws IOException {
+        return Files.readAttributes(lockFileOf(path), BasicFileAttributes.class).fileKey();
     }
 }

@@ -89,7 +89,19 @@ public final class ClaimSigner {
         signaturesMade.increment();
         for (int index = 0; index < requests.size(); index++) {
             Request request = requests.get(index);
-            request.signed().complete(request.transaction().withClaimAuthorisation(authorisations.get(index)));
+            request.signed().complete(authorised(request.transaction(), authorisations.get(index)));
         }
+    }
+
+    /** A transaction always has room for a signature of its own, but may have none for the path to a shared one. */
+    private Transaction authorised(Transaction transaction, Authorisation shared) {
+        int pathBytes = Authorisation.encodedBytes(shared.index(), shared.bodies()) - Authorisation.encodedBytes(0, 1);
+        if (transaction.bytes().length() + pathBytes <= Transaction.MAX_BYTES) {
+            return transaction.withClaimAuthorisation(shared);
+        }
+        signaturesMade.increment();
+        return transaction.withClaimAuthorisation(Authorisation.signClaims(
+                        genesis, memberKey, List.of(transaction.key().bodyHash()))
+                .getFirst());
     }
 }

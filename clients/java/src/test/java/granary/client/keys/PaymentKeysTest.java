@@ -21,8 +21,11 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -229,6 +232,22 @@ class PaymentKeysTest {
     }
 
     @Test
+    void aPayerWhoseFolderWasDeletedLocksItAgainBeforeItOpensACacheThere() throws IOException {
+        try (var first = CacheFolder.take(folder.resolve("cache"), CLAIMANT)) {
+            Path place = first.path();
+            Folders.delete(folder.resolve("cache"));
+            Files.createDirectories(folder.resolve("cache"));
+            Path lock = Files.createFile(Path.of(place + ".lock"));
+
+            first.path();
+
+            try (var other = FileChannel.open(lock, StandardOpenOption.WRITE)) {
+                assertThatThrownBy(other::tryLock).isInstanceOf(OverlappingFileLockException.class);
+            }
+        }
+    }
+
+    @Test
     void aCancellationDefeatsAnAttemptInFlight() throws Exception {
         try (var payer = open("payer");
                 var clerk = open("clerk")) {
@@ -288,6 +307,28 @@ class PaymentKeysTest {
             });
 
             assertThat(ledger.usesOf(INVOICE)).containsExactly(((KeyAnswer.Used) answers.getFirst()).use());
+        }
+    }
+
+    /** B2041. */
+    @Test
+    void nothingIsRejectedForABalanceThatAlreadyCountsAnOpenKeysPayment() {
+        List<PaymentKey> items = keys(0, 2);
+        try (var payer = open("payer");
+                var sibling = open("sibling")) {
+            List<KeyAnswer> answers = payer.use(items, patience(), attempt -> {
+                pay(sibling, items.getFirst());
+                // The balance now suffices for only one more.
+                return attempt.open().stream()
+                        .map(index -> index.equals(attempt.open().getFirst())
+                                ? transfer(attempt, attempt.claim(index, CONTENT))
+                                : attempt.signNotes(
+                                                List.of(attempt.note(index, CONTENT, List.of(), new Note.Rejected(1))))
+                                        .getFirst())
+                        .toList();
+            });
+
+            assertThat(answers).allMatch(answer -> ((KeyAnswer.Used) answer).paid());
         }
     }
 

@@ -17,10 +17,16 @@ import granary.gateway.access.IssuedToken;
 import granary.gateway.access.Permission;
 import granary.gateway.access.Revocations;
 import granary.gateway.access.TokenGrant;
+import granary.gateway.access.TokenStore;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
+import granary.runtime.disk.Folders;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -176,36 +182,55 @@ final class TokenCommand extends BaseCommand {
         @Override
         public Integer call() throws InterruptedException {
             GatewayConfig config = GatewayConfig.of(common.dir());
-            IssuedToken revoked = GatewayData.tokens(config).revoke(name);
-            long notedMillis;
+            IssuedToken revoked = revokeHere(GatewayData.tokens(config));
+            Duration left;
             try {
-                notedMillis = note(revoked, config);
+                left = note(revoked);
             } catch (TradeException e) {
                 common.print(
                         revoked.toJson().put("everywhere", false),
-                        ("The token '%s' is revoked in this folder, but %s. Other gateways may still serve it, until this"
-                                        + " folder's gateway has reached the ledger, or you have run this again.")
-                                .formatted(name, e.getMessage()));
+                        ("The token '%s' is %s in this folder, and %s. Other gateways may still serve it, until this"
+                                        + " folder's gateway has told the ledger, or you have run this again.")
+                                .formatted(
+                                        name,
+                                        revoked.revoked().isPresent() ? "revoked" : "not revoked",
+                                        e.getMessage()));
                 return ExitCode.UNKNOWN;
             }
-            long leftMillis = Math.min(0, notedMillis - System.currentTimeMillis()) + Revocations.MAX_AGE.toMillis();
-            if (leftMillis > 0) {
+            if (left.isPositive()) {
                 common.progress("The ledger has the revocation. Waiting until no gateway can have missed it.");
-                Thread.sleep(leftMillis);
+                Thread.sleep(left);
             }
             common.print(revoked.toJson().put("everywhere", true), "The token '" + name + "' is revoked.");
             return ExitCode.DONE;
         }
 
-        private long note(IssuedToken revoked, GatewayConfig config) {
+        /** A full disk here must not keep the revocation from the ledger, which every gateway heeds. */
+        private IssuedToken revokeHere(TokenStore tokens) {
+            IssuedToken token = tokens.named(name);
+            try {
+                return tokens.revoke(name);
+            } catch (SetupException e) {
+                common.progress("Only the ledger can be told: " + e.getMessage());
+                return token;
+            }
+        }
+
+        private Duration note(IssuedToken revoked) {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 int member = ledger.defaultMember();
                 Claimant claimant = ledger.claimant(member, KeyLog.TOKENS);
-                try (PaymentKeys log = PaymentKeys.open(config.keyCache(), session.client(), claimant)) {
+                // The log of tokens is short, and the gateway's disk may have no room for another cache.
+                Path cache = Files.createTempDirectory("granary-tokens");
+                try (PaymentKeys log = PaymentKeys.open(cache, session.client(), claimant)) {
                     return new Revocations(log, claimant.secret())
                             .revoke(revoked.sha256(), PaymentKeys.within(timeout.duration()));
+                } finally {
+                    Folders.delete(cache);
                 }
+            } catch (IOException e) {
+                throw new SetupException("cannot keep a temporary cache: " + e, e);
             }
         }
     }

@@ -1,0 +1,27 @@
+# B2043: a replica that lacked a key or a route refused for good what its sibling would pay
+
+Fixed. Suspected from reading, and shown on real processes by independent testing, by a model. It broke P14 and P50.
+
+## How it showed
+
+The retry of a begun bulk met a replica without the payer's key. All 20 transfers ended as `refused:missing-signer`, also at the replica that had it. A `pain.001` ended likewise for want of an IBAN, a key or a route.
+
+## Cause
+
+The replica wrote its own lack on the ledger. Without a route it sent the transfer directly, and the ledger refused that.
+
+## Fix
+
+A payer can now leave a key unused. A gateway pays what it can of a bulk, and answers `signer-unavailable` for the rest. An owner's refusal of this folder's token is such a lack too. A bulk's opening records the routes that it takes, as guards, so a replica can tell that it lacks one.
+
+A digest of each folder on the ledger was rejected: it cannot say which of two folders is right, and would stop all payments during every change.
+
+A request that comes first to a gateway with no route is still `refused:wrong-asset`, as the manual says. That gateway cannot know of the route, and the answer is true.
+
+## Cost
+
+A transfer that no gateway can sign, as after its payer was given other keys, stays open until `not_after` or a cancellation.
+
+## Tests
+
+`GatewayKeysIT.aTransferOfABulkThatThisGatewayCannotSignStaysOpenAndTheOthersPay` replaces a test that expected the refusal. It and `InterbankIT.aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem` failed without the fix.
