@@ -115,6 +115,9 @@ final class KeyedCall {
             return;
         }
         left.addAll(attempt.left());
+        if (signed.isEmpty() && open().isEmpty()) {
+            return;
+        }
         List<Sent> sent = withClaimsSigned(attempt, signed);
         if (!timeLeft.get().isPositive()) {
             throw TimedSigning.late();
