@@ -201,6 +201,9 @@ public final class ExecutionNode implements NodeMachine {
         }
         evidenceStore.enter(next.verifier());
         heap = HeapRequirement.after(next.epoch(), next.epoch().terms(), opening, replicaContext.tuning());
+        lackOf(heap)
+                .ifPresent(
+                        lack -> host.monitor().warn("this executor's heap is too small for the new epoch, so " + lack));
         archive.enter(next.epoch());
         reports.enter(next.epoch());
         voidBatches.enter(next.epoch());
@@ -251,7 +254,17 @@ public final class ExecutionNode implements NodeMachine {
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
-        return history.amend(chain.status().amend(ledgerStatus.of(replica, lastHeight)));
+        NodeStatus status = history.amend(chain.status().amend(ledgerStatus.of(replica, lastHeight)));
+        return lackOf(heap)
+                .map(lack -> status.detail().isEmpty() ? lack : status.detail() + "; " + lack)
+                .map(detail -> new NodeStatus(status.state(), status.height(), detail))
+                .orElse(status);
+    }
+
+    private Optional<String> lackOf(HeapRequirement needed) {
+        return needed.isMetBy(heapBytes)
+                ? Optional.empty()
+                : Optional.of("it must be restarted with " + needed.inWords());
     }
 
     /** Its predecessors will leave, so it must have the whole chain, every result and the key logs, as well as the state. */
@@ -260,7 +273,7 @@ public final class ExecutionNode implements NodeMachine {
         var needed = HeapRequirement.after(identity.epoch(), charter.terms(), opening, replicaContext.tuning());
         NodeStatus status = status();
         if (!needed.isMetBy(heapBytes)) {
-            return Optional.of("it must be restarted with " + needed.inWords());
+            return lackOf(needed);
         }
         if (status.state() != NodeStatus.State.READY || !isComplete()) {
             return Optional.of(status.detail());

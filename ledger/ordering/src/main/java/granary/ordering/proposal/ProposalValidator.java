@@ -88,6 +88,7 @@ public final class ProposalValidator {
     private boolean isWellFormed(ViewState viewState, Proposed proposal) {
         Block block = proposal.block();
         if (!proposal.vote().statement().equals(Vote.toNotarize(viewState.view, block.digest()))
+                || block.header().parentView() >= viewState.view
                 || block.header().view()
                         != (proposal instanceof Proposal
                                 ? viewState.view

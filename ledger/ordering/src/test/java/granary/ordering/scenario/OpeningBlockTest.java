@@ -2,6 +2,7 @@ package granary.ordering.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.ordering.chain.OrderingTable;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
@@ -10,6 +11,7 @@ import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.Vote.Choice;
 import granary.protocol.charter.ReadySignatures;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
@@ -30,6 +32,7 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,40 @@ class OpeningBlockTest {
         BlockHeader first = boundary.block(opening.height() + 1).header();
         assertThat(first.view()).isEqualTo(Epoch.openingViewOf(1) + 1);
         assertThat(first.timeMillis() - opening.timeMillis()).isLessThan(200);
+    }
+
+    @Test
+    void oneThatNamesAParentOfAFarViewIsNotKept() {
+        var boundary = new Boundary(1);
+        long farView = 1L << 59;
+        var liars = new HashSet<SimNode>();
+        boundary.world.links().rewrite(sent -> {
+            if (!(sent.message() instanceof OpeningProposal honest && sent.from() instanceof SimNode leader)
+                    || !liars.isEmpty()) {
+                return sent.message();
+            }
+            liars.add(leader);
+            leader.markFaulty();
+            Block block = Block.openingAfter(
+                    new BlockHeader(farView, 1, 0, Hash.ZERO, 0, Hash.ZERO),
+                    honest.block().header().timeMillis(),
+                    honest.block().amendment().orElseThrow(),
+                    honest.block().reservations());
+            return new OpeningProposal(
+                    block, leader.identity().signed(Vote.toNotarize(honest.view(), block.digest())), honest.ready());
+        });
+
+        boundary.replacing().enact();
+        boundary.awaitEpoch(1);
+
+        assertThat(liars).hasSize(1);
+        assertThat(boundary.orderers())
+                .allMatch(orderer -> orderer.disk()
+                                .inspect()
+                                .last(
+                                        OrderingTable.PENDING_BLOCKS.key(farView),
+                                        OrderingTable.PENDING_BLOCKS.key(Long.MAX_VALUE))
+                        == null);
     }
 
     @Test

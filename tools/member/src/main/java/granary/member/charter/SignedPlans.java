@@ -6,6 +6,7 @@ import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -16,7 +17,21 @@ public record SignedPlans(Path keyFile) {
     /** Notes the plan, and returns true, unless the key has signed another in that round. */
     public boolean claim(long epoch, int round, Hash block) {
         var signed = new Document(block.toString());
-        Path note = keyFile.resolveSibling(keyFile.getFileName() + ".plan-" + epoch + "-" + round);
+        String suffix = ".plan-" + epoch + "-" + round;
+        // Earlier releases put the note beside a link to the key.
+        Path asTyped = Path.of(keyFile + suffix);
+        return (Files.notExists(asTyped) || claim(asTyped, signed)) && claim(Path.of(realKeyFile() + suffix), signed);
+    }
+
+    private Path realKeyFile() {
+        try {
+            return Files.isSymbolicLink(keyFile) ? keyFile.toRealPath() : keyFile;
+        } catch (IOException e) {
+            throw SetupException.unreadable(keyFile, e);
+        }
+    }
+
+    private static boolean claim(Path note, Document signed) {
         try {
             AtomicFile.create(note, JsonMapper.shared().writeValueAsString(signed) + "\n");
             return true;

@@ -3,6 +3,8 @@ package granary.member.charter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.crypto.Hash;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -34,5 +36,15 @@ class SignedPlansTest {
         } finally {
             Locale.setDefault(before);
         }
+    }
+
+    @Test
+    void aLinkToTheKeyFindsTheSameNote(@TempDir Path dir) throws IOException {
+        Path key = Files.createFile(dir.resolve("governance.key"));
+        Path link = Files.createSymbolicLink(dir.resolve("link.key"), key);
+
+        assertThat(new SignedPlans(key).claim(0, 7, ONE)).isTrue();
+
+        assertThat(new SignedPlans(link).claim(0, 7, OTHER)).isFalse();
     }
 }

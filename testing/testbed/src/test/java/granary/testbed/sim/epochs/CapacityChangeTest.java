@@ -18,6 +18,7 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A charter changes what the members may do, from its opening block on. */
@@ -81,8 +82,36 @@ class CapacityChangeTest {
                 .isGreaterThan(HeapRequirement.of(world.genesis(), tuning).ids());
     }
 
+    @Test
+    void anExecutorThatTheCharterDidNotWaitForGoesOnSayingThatItsHeapIsTooSmall() {
+        SimNode small = ledger.execution().getLast();
+        restartWith(
+                List.of(small),
+                HeapRequirement.after(
+                                world.epoch(),
+                                world.epoch().terms(),
+                                world.keys().accounts(),
+                                ExecutionTuning.SIMULATION)
+                        .mebibytes());
+
+        new SimAmendment(world)
+                .change(terms -> terms.withCapacity(new Capacity(
+                        200_000,
+                        terms.capacity().reservations(),
+                        terms.capacity().dispersers())))
+                .enact();
+        world.runFor(3000);
+
+        assertThat(small.status().detail()).contains("it must be restarted with a heap of");
+        assertThat(small.monitor().warnings()).anyMatch(warning -> warning.contains("a heap of"));
+    }
+
     private void restartExecutorsWith(long mebibytes) {
-        for (SimNode node : ledger.execution()) {
+        restartWith(ledger.execution(), mebibytes);
+    }
+
+    private void restartWith(List<SimNode> executors, long mebibytes) {
+        for (SimNode node : executors) {
             node.wrap(_ -> (identity, host, disk) -> new ExecutionNode(
                     identity, host, disk, world.keys().accounts(), ExecutionTuning.SIMULATION, mebibytes << 20));
             node.restart();

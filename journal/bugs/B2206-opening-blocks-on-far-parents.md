@@ -1,0 +1,10 @@
+# B2206: a lying leader kept orderers from ever pruning their pending blocks
+
+Found by independent testing of lying nodes, by a model. Fixed.
+
+An opening block is filed under its parent's view, and was stored before anything had checked that. Over 64 of them with views near 2⁵⁹ filled the part of the table that is in memory, and nothing older was deleted again.
+
+A proposal whose parent's view is not below its own is now refused before it is stored. That costs nothing.
+An orderer that was attacked under an earlier release keeps those blocks until its disk is emptied. If a stored header is beyond the range of [B2001](B2001-a-view-that-no-vote-can-have.md), it calls its data unreadable.
+
+Test: `OpeningBlockTest.oneThatNamesAParentOfAFarViewIsNotKept`, which fails without the fix.
