@@ -94,6 +94,13 @@ class MembersIT {
                 paid = gateway.signed("/v1/transfers", "seed-1", PAYMENT).join().ok();
             }
 
+            var outsider = new Terminal(Files.createDirectory(dir.resolve("outsider")));
+            Files.copy(granary.dir().resolve("genesis.json"), outsider.dir().resolve("genesis.json"));
+            Files.writeString(
+                    outsider.dir().resolve("short.json"),
+                    paid.required("receipt").toString());
+            outsider.offline("verify ~/short.json --genesis ~/genesis.json").wasStoppedInDoubt("handovers");
+
             granary.offline("amend --rekey-member 44 --rekey-member 0").done();
 
             try (var gateway = new GatewayCaller(url, token)) {

@@ -55,7 +55,7 @@ public final class ExitRule {
         return exitCode(failure, mayBeNamed(command, List.of()), command.getErr());
     }
 
-    /** @param legible as much of the line as could be parsed with its mistakes overlooked */
+    /** Ends a line that has a mistake, given as much of it as could be parsed with the mistakes overlooked. */
     public static int misread(ParameterException problem, ParseResult legible) {
         CommandLine command = problem.getCommandLine();
         List<String> words = legible.originalArgs();

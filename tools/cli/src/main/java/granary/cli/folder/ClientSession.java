@@ -71,7 +71,7 @@ public final class ClientSession implements AutoCloseable {
         this(ledger, member, Optional.empty());
     }
 
-    /** @param giverOfReceipts the only executor from which {@link #submit} takes an answer */
+    /** Makes a session whose {@link #submit} takes its answer only from that executor, if one is given. */
     public ClientSession(LedgerAccess ledger, int member, Optional<NodeId> giverOfReceipts) {
         this.giverOfReceipts = giverOfReceipts;
         this.ledger = ledger;

@@ -1,5 +1,6 @@
 package granary.cli.prove;
 
+import granary.cli.ending.UnfinishedException;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.UserFiles;
@@ -87,10 +88,13 @@ final class OfflineCheck {
                 String reason = SafeText.of(quoting);
                 shown.put("valid", false);
                 shown.put("reason", reason);
-                boolean lacksHandovers = quoting.equals(Fault.UNKNOWN_EPOCH.explanation());
-                common.print(
-                        shown,
-                        lacksHandovers ? "NOT proven: " + reason + "." + NO_HANDOVERS : "NOT genuine: " + reason + ".");
+                if (quoting.equals(Fault.UNKNOWN_EPOCH.explanation())) {
+                    throw new UnfinishedException(
+                            "without the handovers it is not known whether the file is genuine",
+                            shown,
+                            "NOT proven: " + reason + "." + NO_HANDOVERS);
+                }
+                common.print(shown, "NOT genuine: " + reason + ".");
                 yield ExitCode.REFUSED;
             }
         };

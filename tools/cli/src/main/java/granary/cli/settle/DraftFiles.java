@@ -12,14 +12,17 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Reads and writes the files of drafts, which are transactions that still need signatures. */
 final class DraftFiles {
@@ -32,29 +35,40 @@ final class DraftFiles {
     /**
      * Never overwrites a file, because the draft in it may have been signed, and be the only way to learn its outcome.
      */
-    static void create(CommonOptions common, Draft draft, Path file) {
-        requireNew(file);
-        replace(common, draft, file);
-    }
-
-    static void requireNew(Path file) {
-        if (Files.exists(file)) {
-            throw new SetupException(file + " exists already. Name another file, or remove it");
+    static void create(Draft draft, Path file) {
+        try {
+            AtomicFile.create(AtomicFile.targetOf(file), textOf(draft));
+        } catch (FileAlreadyExistsException e) {
+            throw new SetupException(file + " exists already. Name another file, or remove it", e);
+        } catch (IOException e) {
+            throw new SetupException("cannot write " + file + ": " + e, e);
         }
     }
 
-    static void replace(CommonOptions common, Draft draft, Path file) {
-        write(draft, file);
+    static void create(CommonOptions common, Draft draft, Path file) {
+        create(draft, file);
+        show(common, draft, file);
+    }
+
+    static void replace(CommonOptions common, Draft old, Draft renewed, Path file) {
+        show(common, update(old, file, _ -> renewed), file);
+    }
+
+    private static void show(CommonOptions common, Draft draft, Path file) {
         DraftSummary words = DraftSummary.of(draft, Set.of());
         common.print(words.toJson(), words.text() + "\n\nWritten to " + file + ". " + nextStep(draft, file));
     }
 
-    static void write(Draft draft, Path file) {
-        UserFiles.writeOrFail(file, draft.toJson().toPrettyString() + "\n");
+    private static String textOf(Draft draft) {
+        return draft.toJson().toPrettyString() + "\n";
     }
 
     /** Signs the draft as the file has it by now, so that no signature which another has added since it was shown is lost. */
-    static synchronized Draft sign(Draft shown, List<Signer> signers, Path file) {
+    static Draft sign(Draft shown, List<Signer> signers, Path file) {
+        return update(shown, file, present -> present.signedBy(signers));
+    }
+
+    private static synchronized Draft update(Draft shown, Path file, UnaryOperator<Draft> change) {
         boolean isReadOnly = !Files.isWritable(file);
         try {
             while (true) {
@@ -71,11 +85,11 @@ final class DraftFiles {
                                 text, new Verifier(shown.proofBundle().epoch(), Ed25519.SCHEME));
                         if (!present.key().equals(shown.key())) {
                             throw new SetupException(
-                                    file + " is no longer the draft that you were shown, so it was not signed");
+                                    file + " has become another draft meanwhile, so it was left as it is");
                         }
-                        Draft signed = present.signedBy(signers);
-                        write(signed, file);
-                        return signed;
+                        Draft changed = change.apply(present);
+                        UserFiles.writeOrFail(file, textOf(changed));
+                        return changed;
                     }
                 }
             }

@@ -130,8 +130,7 @@ public final class NettingCommand extends BaseCommand {
                     ledger.wallet(),
                     new KeyNames(common),
                     List.of());
-            DraftFiles.requireNew(out);
-            DraftFiles.write(draft, out);
+            DraftFiles.create(draft, out);
             return report(
                     netting,
                     scheme,

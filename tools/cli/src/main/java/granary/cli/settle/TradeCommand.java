@@ -276,7 +276,10 @@ public final class TradeCommand extends BaseCommand {
                                 TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
                 }
                 DraftFiles.replace(
-                        common, Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()), file);
+                        common,
+                        old,
+                        Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()),
+                        file);
                 return Ending.DONE;
             }
         }
