@@ -31,9 +31,12 @@ public record KeyRotation(MemberFolder folder) {
     public PublicKey begin(KeyProtection protection) {
         Path file = folder.dir().resolve(PaymentSecret.FILE);
         Epoch known = folder.epoch();
-        boolean isPresent = known.clients().containsKey(folder.memberKey().publicKey());
-        // A first key still makes the secret after a charter has replaced it.
-        (isPresent ? folder.paymentSecret(known) : PaymentSecret.of(known, folder.memberKey())).write(file);
+        // A charter may have replaced the key already.
+        Epoch lastNamed = known.history().reversed().stream()
+                .filter(epoch -> epoch.clients().containsKey(folder.memberKey().publicKey()))
+                .findFirst()
+                .orElse(known);
+        folder.paymentSecret(lastNamed).write(file);
         if (Files.exists(nextKeyFile())) {
             throw new SetupException(
                     "%s has the key %s already. If a charter names it, go on with --finish. Otherwise delete it, since it may have leaked with the present one"
