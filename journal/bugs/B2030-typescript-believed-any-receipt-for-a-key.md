@@ -15,8 +15,10 @@ The client compared accounts, amount and reference. Nothing tied the transaction
 
 With `voucher=true` the gateway signs, with its member's key, that this key ended with this body. The client takes no answer without that, and still checks the receipt and the order.
 
-Each member has keys of its own, so the voucher must be the right member's. That is the option `member`. Without it, `transfer` accepts the paying account's manager, or the member of a claim that the ledger
-shows the payer to have signed, and the client then keeps to that member.
+Each member has keys of its own, so the voucher must be the right member's. That is the option `member`. Without it, `transfer` accepts only what the ledger shows the payer to have signed,
+from the member that its claim names, and the client then keeps to that member. A payment of 0.2.0 has no claim, and is taken from its account's manager.
+
+At first we took any outcome from that manager. Independent testing of the fix, by a model, then had a bank's customer cancel a key of the same name at the bank, and pass that off for a member that pays through its own gateway.
 
 | Option | Why not |
 |---|---|
@@ -25,8 +27,8 @@ shows the payer to have signed, and the client then keeps to that member.
 | A voucher with every answer | Each is a signature of its own, which an HSM cannot make at the rate of payments |
 | Demand `member` | Every program that calls `keyOutcome` would have stopped working |
 
-**What is left.** A client that has neither been given `member` nor made a transfer cannot know whose keys `keyOutcome` means. Another *member* that stands between it and its gateway can answer about a key of its own.
-The answer names that member. No proof can supply what the caller has not said.
+**What is left.** A client that has neither been given `member` nor made a transfer cannot know whose keys `keyOutcome` means. It believes no unpaid outcome. But a proxy that can pay at another member's gateway can show it a settled key of that member's.
+The answer names that member, and has the transaction. No proof can supply what the caller has not said.
 
 ## Cost
 

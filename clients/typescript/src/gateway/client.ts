@@ -128,7 +128,7 @@ export class GranaryClient {
           keyedAnswerIn(this.genesis, reply, { key, member: this.#member, payment: { order, manager } }),
       };
     });
-    if ('member' in answer) this.#member ??= answer.member;
+    if ('transaction' in answer) this.#member ??= answer.transaction.body.claim?.member;
     return answer;
   }
 

@@ -43,11 +43,17 @@ export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuesti
   const isOrdered = asked.payment === undefined || pays(transaction, asked.payment.order);
   holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
+  // A payment of release 0.2 has no claim.
   const { origin, claim } = transaction.body;
   const payerSigned =
     origin === asked.payment?.order.from &&
     (answer.status === 'settled' || (answer.status === 'refused' && usesId(answer.outcome)));
-  requirePayersMember(member, asked, answer.status, payerSigned && claim?.member === member);
+  requirePayersMember(
+    member,
+    asked,
+    answer.status,
+    payerSigned && (claim?.member ?? asked.payment?.manager) === member,
+  );
   return { ...answer, transaction, member };
 }
 
@@ -60,11 +66,11 @@ function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQ
   return { status: 'cancelled', member };
 }
 
-/** Without being told, the client knows the payer's member as its account's manager, or by a claim that the payer signed. */
+/** Any member's customer can use up a key of the same name there, so no unpaid outcome is taken from an unknown member. */
 function requirePayersMember(member: number, asked: KeyedQuestion, status: string, isNamedByPayer: boolean): void {
   if (asked.member !== undefined) {
     holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
-  } else if (asked.payment !== undefined && asked.payment.manager !== member && !isNamedByPayer) {
+  } else if (asked.payment === undefined ? status !== 'settled' : !isNamedByPayer) {
     throw unprovable(
       `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`,
     );

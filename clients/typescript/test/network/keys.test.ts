@@ -101,12 +101,17 @@ test('an equal payment under another key is a lie, whichever other member vouche
   assert.ok(isLie(await told.keyOutcome('february', PATIENTLY)));
 });
 
-test('a cancelled key has a final answer', async () => {
+test('a cancelled key has a final answer, if the client knows whose keys it means', async () => {
   assert.equal((await call('/v1/keys/withdrawn?wait=120', { method: 'DELETE' })).outcome, 'cancelled');
   const order = { from: 629n, to: 619n, amount: 1n };
 
-  assert.deepEqual(await newPayer().transfer('withdrawn', order, PATIENTLY), { status: 'cancelled', member: 44 });
-  assert.deepEqual(await newPayer().keyOutcome('withdrawn', PATIENTLY), { status: 'cancelled', member: 44 });
+  const told = new GranaryClient({ genesis, gateway, token, member: 44 });
+
+  assert.deepEqual(await told.transfer('withdrawn', order, PATIENTLY), { status: 'cancelled', member: 44 });
+  assert.deepEqual(await told.keyOutcome('withdrawn', PATIENTLY), { status: 'cancelled', member: 44 });
+  // Member 44 manages the account, but the payer's gateway may be another's, where this key has paid.
+  assert.equal((await newPayer().transfer('withdrawn', order, PATIENTLY)).status, 'unknown');
+  assert.equal((await newPayer().keyOutcome('withdrawn', PATIENTLY)).status, 'unknown');
 });
 
 test('a key that looks like a folder is found', async () => {

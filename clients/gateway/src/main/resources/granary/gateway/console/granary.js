@@ -4900,7 +4900,12 @@ function keyedAnswerIn(genesis, reply, asked) {
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
   const { origin, claim } = transaction.body;
   const payerSigned = origin === asked.payment?.order.from && (answer.status === "settled" || answer.status === "refused" && usesId(answer.outcome));
-  requirePayersMember(member, asked, answer.status, payerSigned && claim?.member === member);
+  requirePayersMember(
+    member,
+    asked,
+    answer.status,
+    payerSigned && (claim?.member ?? asked.payment?.manager) === member
+  );
   return { ...answer, transaction, member };
 }
 function answerWithoutTransaction(genesis, result, asked) {
@@ -4914,7 +4919,7 @@ function answerWithoutTransaction(genesis, result, asked) {
 function requirePayersMember(member, asked, status, isNamedByPayer) {
   if (asked.member !== void 0) {
     holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
-  } else if (asked.payment !== void 0 && asked.payment.manager !== member && !isNamedByPayer) {
+  } else if (asked.payment === void 0 ? status !== "settled" : !isNamedByPayer) {
     throw unprovable(
       `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`
     );
@@ -5008,7 +5013,7 @@ var GranaryClient = class {
         believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, payment: { order, manager } })
       };
     });
-    if ("member" in answer) this.#member ??= answer.member;
+    if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
     return answer;
   }
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
