@@ -38,6 +38,10 @@ final class BadSectors {
         this.nanoTime = nanoTime;
     }
 
+    int read(FileChannel file, ByteBuffer into, long position) throws IOException {
+        return device.read(file, into, position);
+    }
+
     /** Notes that a read of that place has failed, and returns whether the place now counts as damaged. */
     boolean onFailed(String place) {
         long nowNanos = nanoTime.getAsLong();

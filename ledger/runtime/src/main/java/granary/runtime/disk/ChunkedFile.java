@@ -128,7 +128,7 @@ final class ChunkedFile implements ImmutableFiles.Reader {
         var chunk = ByteBuffer.allocate((int) Math.min(CHUNK_BYTES, storedBytes - start));
         try {
             while (chunk.hasRemaining()) {
-                if (channel.read(chunk, start + chunk.position()) < 0) {
+                if (badSectors.read(channel, chunk, start + chunk.position()) < 0) {
                     return null;
                 }
             }

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,6 +177,26 @@ class HistoryFolderTest {
         assertThatThrownBy(() -> files.delete(NAME))
                 .isInstanceOf(DiskFailedException.class)
                 .hasMessageContaining("closed");
+    }
+
+    /** B2207. */
+    @Test
+    void aReadThatFailsIsDamageOnlyOnceItHasKeptFailing() throws IOException {
+        publish(NAME, 100);
+        var nowNanos = new AtomicLong();
+        var failing = new BadSectors(
+                (_, _, _) -> {
+                    throw new IOException("Input/output error");
+                },
+                nowNanos::get);
+
+        for (long nanos : List.of(0L, BadSectors.PATIENCE.toNanos() - 1, BadSectors.PATIENCE.toNanos())) {
+            nowNanos.set(nanos);
+            try (var file = new ChunkedFile(NAME, path(), failing, () -> {})) {
+                assertThat(file.read(0, 1)).isNull();
+                assertThat(file.isAvailable()).isEqualTo(nanos >= BadSectors.PATIENCE.toNanos());
+            }
+        }
     }
 
     private Path path() {
