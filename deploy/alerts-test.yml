@@ -122,6 +122,23 @@ tests:
               runbook: docs/operations.md#chain-stalled
       - {alertname: GranaryChainStalled, eval_time: 29m}
 
+  - name: execution alone stops
+    interval: 1m
+    input_series:
+      - {series: 'granary_head_timestamp_seconds{job="granary", instance="a"}', values: 0+60x29}
+      - {series: 'granary_head_timestamp_seconds{job="granary", instance="b"}', values: 0+60x9 540x9 600+60x9}
+      - {series: 'granary_sealed_height{job="granary", instance="b"}', values: 1x29}
+    alert_rule_test:
+      - {alertname: GranaryExecutionStalled, eval_time: 9m}
+      - alertname: GranaryExecutionStalled
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: page, job: granary}
+            exp_annotations:
+              summary: "Blocks are ordered, but no executor here has run one for two minutes."
+              runbook: docs/operations.md#execution-stalled
+      - {alertname: GranaryExecutionStalled, eval_time: 29m}
+
   - name: a node goes down, and so does a stranger
     interval: 1m
     input_series:
@@ -375,6 +392,23 @@ tests:
               summary: "a has found its data damaged, lost or old."
               runbook: docs/operations.md#data-lost
       - {alertname: GranaryDataLost, eval_time: 80m}
+
+  - name: a node loses its disk again, and its new counter is as high as the old one
+    interval: 1m
+    input_series:
+      - {series: 'granary_disk_damages_total{job="granary", instance="a"}', values: 0x159}
+      - {series: 'granary_disk_losses_total{job="granary", instance="a"}', values: 1x159}
+      - {series: 'process_start_time_seconds{job="granary", instance="a"}', values: 0x79 4800x79}
+    alert_rule_test:
+      - {alertname: GranaryDataLost, eval_time: 70m}
+      - alertname: GranaryDataLost
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has found its data damaged, lost or old."
+              runbook: docs/operations.md#data-lost
+      - {alertname: GranaryDataLost, eval_time: 150m}
 
   - name: an executor has met damage by its first scrape
     interval: 1m

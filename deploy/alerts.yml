@@ -53,6 +53,17 @@ groups:
           summary: "No node here has seen a new block for over a minute."
           runbook: docs/operations.md#chain-stalled
 
+      # Orderers and storage nodes can go on without the executors. One that is catching up is not stalled.
+      - alert: GranaryExecutionStalled
+        expr: |
+          max by (job) (changes(granary_head_timestamp_seconds[2m]) and on (job, instance) granary_sealed_height) == 0
+          unless time() - max by (job) (granary_head_timestamp_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Blocks are ordered, but no executor here has run one for two minutes."
+          runbook: docs/operations.md#execution-stalled
+
       # A member returns to its disperser after 30 s of calm, so a restart of that node does not last long enough.
       - alert: GranaryMembersOffShortcut
         expr: max by (job) (rate(granary_ordered_batches_total{lane="fallback"}[2m])) > 0
@@ -161,7 +172,10 @@ groups:
           runbook: docs/operations.md#disk-slow
 
       - alert: GranaryDataLost
-        expr: (granary:data_losses > 0) unless (granary:data_losses == granary:data_losses offset 1h)
+        expr: |
+          (granary:data_losses > 0) unless (
+            (granary:data_losses == granary:data_losses offset 1h)
+            unless on (job, instance) changes(process_start_time_seconds[1h]) > 0)
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has found its data damaged, lost or old."
