@@ -27,4 +27,4 @@ A first try with a bad row, or with an id in the future, now ends with 3 and not
 
 ## Tests
 
-`ExitCodeTest.aMistypedRetryIsInDoubtInAnyFolderAndSaysThatItNeedsCorrecting` and `SettlementIT.noSpoiledRepeatOfAnyWayToPaySaysThatNothingWasPaid`. The slow clock has no test here. On real processes under `faketime`, both repeats now end with 0.
+`ExitCodeTest.aMistypedRetryIsInDoubtInAnyFolderAndSaysThatItNeedsCorrecting` and `SettlementIT.noSpoiledRepeatOfAnyWayToPaySaysThatNothingWasPaid`. The second was not run without the fix, and the slow clock has no test here. On real processes under `faketime`, both repeats now end with 0.
