@@ -124,7 +124,7 @@ class MembersIT {
             String hold = granary.run(place).done().at("/holds/0").stringValue();
             granary.run("account open --member Orchard --asset UNIT@0 --draft ~/open.json")
                     .done();
-            granary.offline("trade sign ~/open.json --yes").done();
+            orchard.offline("trade sign %s/open.json --yes", granary.dir()).done();
             JsonNode opened = granary.run("trade submit ~/open.json").done();
 
             granary.offline("amend --remove Orchard --remove Auditor").done();

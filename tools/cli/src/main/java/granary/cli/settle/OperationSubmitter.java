@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -168,14 +167,6 @@ final class OperationSubmitter implements OptionalName {
                 .map(arg -> (arg instanceof OptionSpec option ? option.longestName() : "") + arg.originalStringValues())
                 .sorted()
                 .collect(Collectors.joining(" ", command.name() + " ", ""));
-    }
-
-    private Optional<TransactionId> wellFormedId() {
-        try {
-            return Optional.ofNullable(givenId).map(TransactionId::parse);
-        } catch (MalformedException _) {
-            return Optional.empty();
-        }
     }
 
     private TransactionId id(LedgerAccess ledger) {
