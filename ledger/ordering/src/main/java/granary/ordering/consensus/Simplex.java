@@ -59,6 +59,7 @@ import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
+import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -438,7 +439,14 @@ public final class Simplex {
             backfill.wantFromAll(new CertificatesRequest(viewState.view - 1, Long.MAX_VALUE), viewState.peersAhead);
         }
         if (tip instanceof Ancestry.Missing(var request)) {
-            backfill.wantFromAll(request, likelyHoldersOfTheTip());
+            var holders = new LinkedHashSet<>(likelyHoldersOfTheTip());
+            if (viewState.proposal != null
+                    && holders.size() > identity.epoch().ordering().faults()
+                    && !viewState.leader.equals(identity.self())) {
+                // Asking the voters puts off this node's request to the leader, which must hold what it built on.
+                holders.add(viewState.leader);
+            }
+            backfill.wantFromAll(request, holders);
         }
         blockSync.askForWhatIsMissing();
         backfill.forgetTheRest();
