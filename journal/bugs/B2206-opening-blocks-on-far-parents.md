@@ -8,3 +8,6 @@ A proposal whose parent's view is not below its own is now refused before it is 
 An orderer that was attacked under an earlier release keeps those blocks until its disk is emptied. If a stored header is beyond the range of [B2001](B2001-a-view-that-no-vote-can-have.md), it calls its data unreadable.
 
 Test: `OpeningBlockTest.oneThatNamesAParentOfAFarViewIsNotKept`, which fails without the fix.
+
+Testing this showed a delay with another cause. An orderer that lacked a proposal's parent asked the parent's voters, which put off its request to the leader by two message delays.
+A case of `SimplexPitfallsTest` had passed with a millisecond to spare, and now failed. The leader is now asked together with the voters, and the test is unchanged.

@@ -49,6 +49,7 @@ public final class BlockSync {
     private final LogFetcher logs;
     private final Consumer<Verified<VoteCertificate>> certified;
     private final Runnable changed;
+    private final boolean votes;
     private final BitSet checking = new BitSet();
     private List<NodeId> preferredPeers = List.of();
     private int unwrittenSegments;
@@ -74,6 +75,7 @@ public final class BlockSync {
         this.backfill = backfill;
         this.certified = certified;
         this.changed = changed;
+        votes = identity.isSeated();
     }
 
     /**
@@ -105,7 +107,7 @@ public final class BlockSync {
             logs.want(gap);
             backfill.showIfUnanswered(request, certificates::highest);
         }
-        if (!chain.knowsLiveBatches()) {
+        if (votes && !chain.knowsLiveBatches()) {
             backfill.want(new BlockRequest(gap.above().parent()), List.of());
         }
     }
