@@ -95,7 +95,7 @@ abstract class RacingRuns {
         pay(named(first, "late-edit", row(203, 204, 5)));
 
         assertThat(sound.tally().strays()).isEmpty();
-        assertThat(edit.pay(sound, "file", this::sign, _ -> {}).strays()).hasSize(1);
+        assertThat(edit.pay(sound, this::sign, _ -> {}).strays()).hasSize(1);
         assertThat(gains(204)).containsExactly(5L);
     }
 
@@ -235,8 +235,7 @@ abstract class RacingRuns {
         FileRun.Look lookedNew = one.look();
         killBeforeItsRows(second.of(List.of(row(213, 214, 7)), Optional.empty(), false));
 
-        assertThatThrownBy(() -> one.pay(lookedNew, "file", this::sign, _ -> {}))
-                .hasMessageContaining("--run NAME");
+        assertThatThrownBy(() -> one.pay(lookedNew, this::sign, _ -> {})).hasMessageContaining("--run NAME");
 
         pay(second.of(List.of(row(213, 214, 7)), Optional.empty(), false));
         assertThat(gains(214)).containsExactly(7L);
@@ -314,7 +313,6 @@ abstract class RacingRuns {
         var happened = new AtomicBoolean();
         return run.pay(
                 run.look(),
-                "file",
                 orders -> {
                     if (!happened.getAndSet(true)) {
                         meanwhile.run();

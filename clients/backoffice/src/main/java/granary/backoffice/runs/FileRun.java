@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** One try at paying one file within its run: first {@link #look}, and once the owed rows have been checked, {@link #pay}. */
 public final class FileRun {
@@ -90,21 +89,17 @@ public final class FileRun {
      * Pays the rows that the look found owed, and returns how the file then stands. A look with strays pays nothing. Throws
      * a {@link RunStoppedException} if another process gets in the way.
      *
-     * @param source where the file is
      * @param sign returns a transaction for each order, with all its signatures but the claim's. Many threads call it at once
      * @param answered is told the uses of each lot of rows
      */
     public RunTally pay(
-            Look look,
-            String source,
-            Function<List<Order>, List<Transaction>> sign,
-            Consumer<Collection<KeyUse>> answered) {
+            Look look, Function<List<Order>, List<Transaction>> sign, Consumer<Collection<KeyUse>> answered) {
         RunHistory history = look.history;
         if (!needsWriting(history, look.tally)) {
             return look.tally;
         }
         if (!history.cancelled()) {
-            mark(history, owedIn(look.tally), source);
+            mark(history, owedIn(look.tally));
             if (items(history).isEmpty() || isRetry(history)) {
                 history = openNextVersion(history);
             }
@@ -130,7 +125,7 @@ public final class FileRun {
         return tally(runs.history(name, log.view()), false);
     }
 
-    private void mark(RunHistory history, List<Payment> owed, String source) {
+    private void mark(RunHistory history, List<Payment> owed) {
         var marks = new PairMarks(log, names, history.id(), history.oldId());
         if (isNamed) {
             marks.takeOrShare(owed);
@@ -138,7 +133,6 @@ public final class FileRun {
             marks.takeFree(owed);
             requireOwnPairs(history, owed, log.view());
         }
-        log.mark(Stream.of(names.source(source)), marks.owner());
     }
 
     private void requireOwnPairs(RunHistory history, List<Payment> owed, KeyView view) {

@@ -7,14 +7,13 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
 import granary.runtime.SetupException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The file {@code NAME.run}, in which release 0.2 kept the path and the rows of a run's file. */
-record OldManifest(String name, String source, List<Payment> payments) {
+record OldManifest(String name, List<Payment> payments) {
     private static final String SUFFIX = ".run";
 
     static List<OldManifest> allIn(Path folder) {
@@ -35,13 +34,11 @@ record OldManifest(String name, String source, List<Payment> payments) {
         String name = file.getFileName().toString();
         try {
             return LayoutReader.decode(Files.readAllBytes(file), in -> {
-                String source = new String(in.sized(), StandardCharsets.UTF_8);
+                var _ = in.sized();
                 // When it was written, and whether the run had finished.
                 in.skip(Long.BYTES + 1);
                 return new OldManifest(
-                        name.substring(0, name.length() - SUFFIX.length()),
-                        source,
-                        in.each(in.i32(), OldManifest::payment));
+                        name.substring(0, name.length() - SUFFIX.length()), in.each(in.i32(), OldManifest::payment));
             });
         } catch (IOException | MalformedException e) {
             throw new SetupException(

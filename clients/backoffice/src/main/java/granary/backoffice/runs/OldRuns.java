@@ -142,7 +142,6 @@ public final class OldRuns implements OldPayer {
         importPart(run, List.of(), into);
         var marks = new PairMarks(logOf(into), names, names.oldRun(run), names.oldRun(run));
         marks.takeOrShare(manifest.payments());
-        marks.log().mark(Stream.of(names.source(manifest.source())), marks.owner());
         if (UNNAMED.matcher(manifest.name()).matches()) {
             into.write(Stream.of(new KeyedNote(
                     names.oldName(new RunRows(names, manifest.payments()).digest()),

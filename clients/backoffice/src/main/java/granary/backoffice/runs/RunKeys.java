@@ -37,10 +37,6 @@ record RunKeys(PaymentSecret secret) {
         return secret.key("run shared pair", pair);
     }
 
-    PaymentKey source(String path) {
-        return secret.key("run source", path);
-    }
-
     /** Release 0.2 knew a run by a short fingerprint of its name, which is all that a restored journal may have of it. */
     PaymentKey oldRun(long shortFingerprint) {
         return secret.key("old run", out -> out.i64(shortFingerprint));

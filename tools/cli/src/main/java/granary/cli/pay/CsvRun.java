@@ -33,7 +33,6 @@ final class CsvRun {
     private final LedgerAccess ledger;
     private final ClientSession session;
     private final Duration timeout;
-    private final String source;
 
     CsvRun(PayCommand options, LedgerAccess ledger, ClientSession session) {
         this.options = options;
@@ -41,7 +40,6 @@ final class CsvRun {
         this.session = session;
         common = options.common;
         timeout = options.timeout.duration();
-        source = options.file.toAbsolutePath().normalize().toString();
     }
 
     Ending call() throws IOException {
@@ -99,7 +97,7 @@ final class CsvRun {
         }
         var progress = new ProgressPrinter(common, rows - before.owed().size(), rows);
         try {
-            RunTally after = run.pay(look, source, signer::sign, uses -> {
+            RunTally after = run.pay(look, signer::sign, uses -> {
                 session.rememberOrWarn(session.client().floor(), common::progress);
                 progress.advance(uses.size());
             });
