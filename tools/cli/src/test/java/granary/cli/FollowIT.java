@@ -129,6 +129,8 @@ class FollowIT extends GatewayFixture {
         assertThat(postgres.query(
                         "once", "SELECT kind || ' ' || amount || ' ' || asset FROM granary_entries ORDER BY sequence"))
                 .containsExactly("open 0.00 EUR@41", "transfer 9.99 EUR@41");
+        postgres.query("once", "UPDATE granary_entries SET body_hash = sha256(body_hash)");
+        terminal.run("%s", catchUp).wasBadInput("entry 1 of member 5");
         postgres.query("once", "UPDATE granary_feeds SET network = 'other'");
         terminal.run("%s", catchUp).wasBadInput("another network");
         terminal.run("%s", catchUp.replace("once", "absent")).wasBadInput("\"absent\" does not exist");

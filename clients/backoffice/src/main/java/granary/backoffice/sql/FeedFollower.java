@@ -3,12 +3,14 @@ package granary.backoffice.sql;
 import granary.client.GranaryClient;
 import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.state.Entry;
 import granary.protocol.statement.FeedPage;
 import granary.runtime.SetupException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -18,6 +20,8 @@ public final class FeedFollower {
     private static final int PAGES_AHEAD = 4;
 
     private final Genesis genesis;
+    private final GranaryClient client;
+    private final Duration timeout;
     private final int member;
     private final DatabaseUrl url;
     private final FeedReader reader;
@@ -52,6 +56,8 @@ public final class FeedFollower {
     /** The timeout is for each read of the ledger. */
     public FeedFollower(Genesis genesis, GranaryClient client, int member, DatabaseUrl url, Duration timeout) {
         this.genesis = genesis;
+        this.client = client;
+        this.timeout = timeout;
         this.member = member;
         this.url = url;
         reader = new FeedReader(genesis, client, member, timeout);
@@ -64,6 +70,7 @@ public final class FeedFollower {
         try (var tables = new FeedTables(url, genesis, member)) {
             tables.prepare();
             tables.checkAll();
+            requireSameHistory(tables);
             // This repeats when the cursor has been moved, or entries have been lost or deleted.
             while (!copyFrom(tables.cursor(), tables, observer)) {
                 tables.prepare();
@@ -80,6 +87,27 @@ public final class FeedFollower {
                 throw new OutageException("no executor with an index of those entries answered in time", e);
             }
             throw e;
+        }
+    }
+
+    /** A copy of a ledger has the same network, so only the last entry shows whether the table was filled from this one. */
+    private void requireSameHistory(FeedTables tables) throws SQLException {
+        long cursor = tables.cursor();
+        if (cursor == 0) {
+            return;
+        }
+        var _ = client.raiseFloorToPresent(timeout).join();
+        List<Entry> entries =
+                client.feed(member, cursor - 1, Duration.ZERO, timeout).join().entries();
+        if (entries.isEmpty() || !tables.has(entries.getFirst())) {
+            // The table may have been emptied meanwhile.
+            tables.checkLast();
+            if (tables.cursor() >= cursor) {
+                throw new SetupException(
+                        ("entry %d of member %d in the database is not this ledger's, and may be from a copy of it."
+                                        + " Use another database, or delete the member's rows from both tables")
+                                .formatted(cursor - 1, member));
+            }
         }
     }
 

@@ -155,6 +155,23 @@ final class FeedTables implements AutoCloseable {
         }
     }
 
+    /** Whether the table has this very entry, from the same block. */
+    boolean has(Entry entry) throws SQLException {
+        try (PreparedStatement query = connection.prepareStatement("""
+            SELECT 1 FROM granary_entries
+            WHERE member = ? AND sequence = ? AND height = ? AND time = ? AND body_hash = decode(?, 'hex')
+            """)) {
+            query.setInt(1, member);
+            query.setLong(2, entry.sequence());
+            query.setLong(3, entry.height());
+            query.setObject(4, Instant.ofEpochMilli(entry.timeMillis()).atOffset(ZoneOffset.UTC));
+            query.setString(5, entry.transaction().bodyHash().toString());
+            try (ResultSet found = query.executeQuery()) {
+                return found.next();
+            }
+        }
+    }
+
     private boolean rewind(long first, int count) throws SQLException {
         try (PreparedStatement rewind = connection.prepareStatement(REWIND)) {
             rewind.setLong(1, first);
