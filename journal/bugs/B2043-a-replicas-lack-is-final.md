@@ -14,14 +14,18 @@ The replica wrote its own lack on the ledger. Without a route it sent the transf
 
 A payer can now leave a key unused. A gateway pays what it can of a bulk, and answers `signer-unavailable` for the rest. An owner's refusal of this folder's token is such a lack too. A bulk's opening records the routes that it takes, as guards, so a replica can tell that it lacks one.
 
+A `pain.001` likewise leaves a payment `PDNG`, with its reason, if the folder lacks its IBAN, its key, or a route between two issuers of one currency.
+
 A digest of each folder on the ledger was rejected: it cannot say which of two folders is right, and would stop all payments during every change.
 
 A request that comes first to a gateway with no route is still `refused:wrong-asset`, as the manual says. That gateway cannot know of the route, and the answer is true.
 
 ## Cost
 
-A transfer that no gateway can sign, as after its payer was given other keys, stays open until `not_after` or a cancellation.
+A transfer that no gateway can sign, as after its payer was given other keys, stays open until `not_after` or a cancellation. A mistyped IBAN keeps its file pending until that is cancelled, and a file now reads every creditor's account.
 
 ## Tests
 
 `GatewayKeysIT.aTransferOfABulkThatThisGatewayCannotSignStaysOpenAndTheOthersPay` replaces a test that expected the refusal. It and `InterbankIT.aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem` failed without the fix.
+
+For files there is `BankFileEnquiriesIT.anIbanThatThisFolderLacksLeavesOnlyItsPaymentPending`. `BankFilesIT` and `InterbankIT` now expect `PDNG` for a missing key and route, and `aRejectionStandsWhenItsCauseHasGone` uses `AM04` in place of a missing IBAN.

@@ -15,11 +15,16 @@ import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
 import granary.client.interbank.RouteTable;
+import granary.client.keys.KeyAnswer;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
 import granary.gateway.GatewayConfig;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.access.TokenStore;
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.TransactionKey;
 import java.io.BufferedReader;
@@ -188,18 +193,60 @@ class BankFileEnquiriesIT extends GatewayFixture {
     }
 
     @Test
+    void anIbanThatThisFolderLacksLeavesOnlyItsPaymentPending() throws IOException {
+        long other = open(USD, 4);
+        String file = paying("lacking", payer, List.of(new Payment("A", other, "1"), new Payment("B", payee, "2")))
+                .replace("<Othr><Id>" + other + "</Id></Othr>", "<IBAN>" + iban + "</IBAN>");
+
+        Reply first = gateway.payFile("?wait=120", file).join();
+        assertThat(first.status()).isEqualTo(202);
+        assertThat(BankMessage.of(first.text()).statuses()).isEqualTo("PDNG PDNG AC03 ACSC");
+
+        Files.writeString(ibans, "iban,account\n" + iban + "," + other);
+        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC ACSC");
+    }
+
+    /** The note is the one by which an upgrade opens a file of one payment from a journal of 0.2.0. */
+    @Test
+    void aFileKeepsItsStatusesWhenAnOldJournalThatHadItIsImportedLater() {
+        String file = paying("late", payer, List.of(new Payment("A", payee, "1")));
+        pay(file);
+        try (LedgerAccess ledger = LedgerAccess.open(network.dir());
+                var session = new ClientSession(ledger, ledger.defaultMember())) {
+            PaymentKeys keys = session.paymentKeys(KeyLog.FILES, TIMEOUT, _ -> {});
+            var secret = keys.claimant().secret();
+            var content = secret.fingerprint(
+                    "old file",
+                    Pain001.read(file.getBytes(StandardCharsets.UTF_8)).oldDigest());
+            var opened = new KeyedNote(
+                    secret.key("file", out -> out.text("late").put(content)),
+                    content,
+                    new Note.Other(
+                            Bytes.wrap(new LayoutWriter().u8(0).i32(1).u8(0).toArray())));
+            assertThat(keys.write(List.of(opened), PaymentKeys.within(TIMEOUT)))
+                    .hasOnlyElementsOfType(KeyAnswer.Used.class);
+        }
+
+        assertThat(statuses(gateway.get(FILES + "late").ok()))
+                .isEqualTo(pay(file).statuses())
+                .isEqualTo("ACSC ACSC");
+    }
+
+    @Test
     void aRejectionStandsWhenItsCauseHasGone() throws IOException {
         String unknown = byIban(paying("unknown", payer, List.of(new Payment("A", payee, "1"))));
         String block = unknown.substring(unknown.indexOf("<PmtInf>"));
         String twins = paying("twins", payer, List.of(new Payment("A", payee, "1")))
                 .replace("<NbOfTxs>1", "<NbOfTxs>2")
                 .replace("</CstmrCdtTrfInitn></Document>", block);
-        BankMessage first = pay(unknown);
+        String dear = paying("dear", payer, List.of(new Payment("B", payee, "1500")));
+        BankMessage first = pay(dear);
+        gateway.signed(TRANSFERS, transfer(funded(), payer, "1000.00")).ok();
         Files.writeString(ibans, "iban,account\n" + iban + "," + payer);
         assertThat(pay(twins).statuses()).isEqualTo("RJCT DU04");
 
         String all = "//GrpHdr/MsgId | //Cd | //AddtlInf";
-        assertThat(pay(unknown).all(all)).isEqualTo(first.all(all)).contains("AC02");
+        assertThat(pay(dear).all(all)).isEqualTo(first.all(all)).contains("AM04");
         Files.delete(ibans);
         assertThat(pay(twins).statuses()).isEqualTo("RJCT DU04");
         assertThat(gateway.balance(payee)).isEqualTo("0.00");

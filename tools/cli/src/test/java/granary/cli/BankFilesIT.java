@@ -279,9 +279,9 @@ class BankFilesIT extends GatewayFixture {
                 .ok();
 
         assertThat(pay(paying("after-rekey", payer, payment)).statuses()).isEqualTo("RJCT RJCT AM05");
-        assertThat(pay(paying("keyless", payer, List.of(new Payment("new", payee, "1"))))
-                        .statuses())
-                .isEqualTo("RJCT RJCT AG01");
+        String keyless = paying("keyless", payer, List.of(new Payment("new", payee, "1")));
+        assertThat(BankMessage.of(gateway.payFile("", keyless).join().text()).statuses())
+                .isEqualTo("PDNG PDNG AG01");
         write(file);
         terminal.run("pay ~/file.xml --key ~/no.key").wasStoppedInDoubt("no.key");
     }

@@ -250,7 +250,7 @@ class InterbankIT extends GatewayFixture {
         var first = new BankMessage.Payment("A", south.customer, "400.00");
         var second = new BankMessage.Payment("B", south.customer, "100.01");
         var third = new BankMessage.Payment("C", south.customer, "100.00");
-        assertThat(initiate("no-route", first)).isEqualTo("RJCT RJCT AC11");
+        assertThat(initiate("one", first, second)).isEqualTo("PDNG PDNG AC11 PDNG AC11");
         south.offerRouteTo(north);
 
         assertThat(initiate("one", first, second)).isEqualTo("PART ACSC RJCT ED05");
@@ -268,17 +268,17 @@ class InterbankIT extends GatewayFixture {
         south.offerRouteTo(north);
         initiate("earlier", repeat, new BankMessage.Payment("C", south.customer, "999.00"));
         var overtaken = new Mandate() {
-            boolean isOpen;
+            int checks;
             String urgent = "";
 
             @Override
-            public void beginSending() {
-                isOpen = true;
+            public void requireInForce() {
+                checks++;
             }
 
             @Override
             public void requireDebtor(long account) {
-                if (isOpen && urgent.isEmpty()) {
+                if (checks > 1 && urgent.isEmpty()) {
                     urgent = assertDoesNotThrow(() -> initiate("urgent", shared, repeat));
                 }
             }
@@ -381,6 +381,19 @@ class InterbankIT extends GatewayFixture {
         assertThat(balances(north.customer, ourStock)).containsExactly("1000.00", "900.00");
         assertThat(byAnOlderRoute.err()).contains("shares a key with the route");
         offered.wasBadInput("account " + ourStock, "your own");
+    }
+
+    @Test
+    void aPaymentThatTheLedgerRefusesTakesNoRoomInItsRoute() throws IOException {
+        south.offerRouteTo(north);
+        long frozen = south.open(south.asset, "");
+        south.terminal.run("account freeze %d", frozen).done();
+
+        assertThat(initiate(
+                        "behind",
+                        new BankMessage.Payment("A", frozen, "450.00"),
+                        new BankMessage.Payment("B", south.customer, "100.00")))
+                .isEqualTo("PART RJCT AC06 ACSC");
     }
 
     @Test
@@ -859,9 +872,11 @@ class InterbankIT extends GatewayFixture {
     private String initiate(String messageId, BankMessage.Payment... payments) throws IOException {
         String file = BankMessage.paying(code + "-" + messageId, north.customer, List.of(payments));
         Files.writeString(north.terminal.dir().resolve("file.xml"), file.replace("Ccy=\"USD\"", "Ccy=\"XXX\""));
-        north.terminal.run("pay ~/file.xml --report ~/report.xml").json(ExitCode.REFUSED);
-        return BankMessage.of(Files.readString(north.terminal.dir().resolve("report.xml")))
+        Terminal.Ended ended = north.terminal.run("pay ~/file.xml --report ~/report.xml");
+        String statuses = BankMessage.of(Files.readString(north.terminal.dir().resolve("report.xml")))
                 .statuses();
+        ended.json(statuses.startsWith("PDNG") ? ExitCode.UNKNOWN : ExitCode.REFUSED);
+        return statuses;
     }
 
     private Terminal.Ended signAsNorth(String terms) throws IOException {

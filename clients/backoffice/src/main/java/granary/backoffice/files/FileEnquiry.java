@@ -149,7 +149,7 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
     private List<Transaction> sign(Attempt attempt, List<TransactionBody> cancellations) {
         List<Transaction> signed = attempt.signNotes(cancellations);
         mandate.signed(signed.stream().map(Transaction::key).toList());
-        mandate.beginSending();
+        mandate.requireInForce();
         return signed;
     }
 

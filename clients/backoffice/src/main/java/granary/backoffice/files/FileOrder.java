@@ -43,7 +43,7 @@ record FileOrder(FileLog log, PaymentKey opened, PaymentInitiation file) {
         if (needed.isEmpty()) {
             return true;
         }
-        mandate.beginSending();
+        mandate.requireInForce();
         return log.keys().write(needed, timeLeft).stream().allMatch(KeyAnswer.Used.class::isInstance);
     }
 

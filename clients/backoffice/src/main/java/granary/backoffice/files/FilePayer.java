@@ -29,8 +29,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Pays ISO 20022 {@code pain.001} files for one sender, each payment at most once. Its methods block, and throw a
@@ -50,7 +52,7 @@ public record FilePayer(
         Supplier<Duration> timeLeft) {
     /** Opens the file unless that has been done, and decides whatever of it is undecided. */
     public StatusReport pay(PaymentInitiation file) {
-        mandate.beginSending();
+        mandate.requireInForce();
         debtorsOf(file).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);
@@ -61,7 +63,11 @@ public record FilePayer(
         }
         return switch (standing) {
             case Refused(Rejection rejection, long height) -> StatusReport.rejecting(file, rejection, height);
-            case Open open -> decide(file, open, counted);
+            case Open open ->
+                Stream.generate(() -> decide(file, open, counted))
+                        .flatMap(Optional::stream)
+                        .findFirst()
+                        .orElseThrow();
             case Unused _ ->
                 StatusReport.of(file, Collections.nCopies(file.transfers().size(), new PaymentStatus.Pending()), 0);
         };
@@ -117,7 +123,7 @@ public record FilePayer(
             }
         }
         List<KeyAnswer> answers = log.keys().use(List.of(key), timeLeft, attempt -> {
-            mandate.beginSending();
+            mandate.requireInForce();
             return attempt.signNotes(List.of(opening(attempt, file, twin)));
         });
         if (!(answers.getFirst() instanceof KeyAnswer.Used used)) {
@@ -144,9 +150,9 @@ public record FilePayer(
 
     /**
      * A rejection that uses no guard would call a payment unpaid that another gateway has just reported as paid. So the
-     * view must be as late as this request.
+     * view must be as late as this request. Returns nothing if payments have waited for their route, and can be decided now.
      */
-    private StatusReport decide(PaymentInitiation file, Open open, Set<CreditTransfer> counted) {
+    private Optional<StatusReport> decide(PaymentInitiation file, Open open, Set<CreditTransfer> counted) {
         List<Optional<KeyUse>> uses = recorded(log.keys().view(timeLeft), open, file);
         List<Integer> undecided = IntStream.range(0, uses.size())
                 .filter(position -> uses.get(position).isEmpty())
@@ -158,13 +164,25 @@ public record FilePayer(
         List<PaymentKey> keys = undecided.stream()
                 .map(position -> log.names().item(open.key(), open.positions().get(position)))
                 .toList();
+        var someWait = new AtomicBoolean();
+        var pending = new ArrayList<PaymentStatus>(Collections.nCopies(uses.size(), new PaymentStatus.Pending()));
         List<KeyAnswer> answers = log.keys().use(keys, timeLeft, attempt -> {
             List<CreditTransfer> payments = attempt.open().stream()
                     .map(index -> file.transfers().get(undecided.get(index)))
                     .toList();
             var plan = PaymentPlan.toSign(this, attempt.view(), payments, open.forgotten());
+            for (int place = 0; place < payments.size(); place++) {
+                pending.set(
+                        undecided.get(attempt.open().get(place)),
+                        plan.steps().get(place) instanceof PaymentPlan.Leave left
+                                ? foreseen(left, payments.get(place))
+                                : new PaymentStatus.Pending());
+            }
+            if (plan.steps().stream().anyMatch(PaymentPlan.Wait.class::isInstance)) {
+                someWait.set(true);
+            }
             plan.spend(counted);
-            mandate.beginSending();
+            mandate.requireInForce();
             return plan.sign(attempt);
         });
         for (int index = 0; index < answers.size(); index++) {
@@ -173,7 +191,9 @@ public record FilePayer(
                 own.filter(_ -> !use.note()).ifPresent(sent -> mandate.answered(sent.answer()));
             }
         }
-        return report(file, uses, Collections.nCopies(uses.size(), new PaymentStatus.Pending()), 0);
+        return someWait.get() && timeLeft.get().isPositive()
+                ? Optional.empty()
+                : Optional.of(report(file, uses, pending, 0));
     }
 
     /** What an old journal has as unpaid, another copy of it may have paid. */
@@ -210,20 +230,26 @@ public record FilePayer(
                         .reduce(floor, Math::max));
     }
 
-    /** What the log has stays true, but a payer's own objection binds nobody until it has been noted. */
     private static List<PaymentStatus> foreseen(PaymentInitiation file, PaymentPlan plan) {
         return IntStream.range(0, plan.steps().size())
-                .mapToObj(position -> {
-                    if (!(plan.steps().get(position) instanceof PaymentPlan.Write write)) {
-                        return new PaymentStatus.Acceptable();
-                    }
-                    Optional<CreditTransfer> asked =
-                            Optional.of(file.transfers().get(position));
-                    return write.record() instanceof Declined declined
-                            ? new PaymentStatus.Unacceptable(RejectionTexts.of(declined, asked))
-                            : LedgerStatuses.of(write.record(), asked);
-                })
+                .mapToObj(position ->
+                        foreseen(plan.steps().get(position), file.transfers().get(position)))
                 .toList();
+    }
+
+    /** What the log has stays true, but a payer's own objection binds nobody until it has been noted. */
+    private static PaymentStatus foreseen(PaymentPlan.Step step, CreditTransfer payment) {
+        Optional<CreditTransfer> asked = Optional.of(payment);
+        return switch (step) {
+            case PaymentPlan.Pay _ -> new PaymentStatus.Acceptable();
+            case PaymentPlan.Wait _ ->
+                new PaymentStatus.Unacceptable(RejectionTexts.of(new Declined(Reason.SETTLEMENT_FAILED), asked));
+            case PaymentPlan.Leave(Declined lack) -> new PaymentStatus.Unacceptable(RejectionTexts.of(lack, asked));
+            case PaymentPlan.Write write ->
+                write.record() instanceof Declined declined
+                        ? new PaymentStatus.Unacceptable(RejectionTexts.of(declined, asked))
+                        : LedgerStatuses.of(write.record(), asked);
+        };
     }
 
     private Optional<Declined> twinIn(PaymentInitiation file) {

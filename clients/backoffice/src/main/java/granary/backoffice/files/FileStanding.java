@@ -48,15 +48,18 @@ sealed interface FileStanding {
         Optional<ForgottenKeys> traced = log.forgotten().filter(_ -> trace.isPresent());
         PaymentKey oldKey = names.file(id, names.oldContent(file.oldDigest()));
         Optional<KeyUse> old = view.find(oldKey);
-        if (old.isPresent()) {
+        PaymentKey key = keyOf(file, names);
+        Optional<KeyUse> own = view.find(key);
+        Optional<KeyUse> opening = view.find(names.meaning(file));
+        // A journal may be imported after its file, of which nothing ran then, has been sent again and paid.
+        boolean wasOpenedAnew =
+                opening.isPresent() || own.filter(UndatedFile::isOpenedBy).isPresent();
+        if (old.isPresent() && !wasOpenedAnew) {
             return UndatedFile.hadOtherDates(view, log, oldKey, file)
                     ? refusedFor(old.get(), file)
                     : Open.asListed(
                             oldKey, file, traced.flatMap(keys -> ForgottenFile.in(view, log, keys, file, Set.of())));
         }
-        PaymentKey key = keyOf(file, names);
-        Optional<KeyUse> own = view.find(key);
-        Optional<KeyUse> opening = view.find(names.meaning(file));
         // Of two copies that are sent at once, the later finds the message id taken.
         if (own.map(FileRecord::of).orElse(null) instanceof Declined declined
                 && (opening.isEmpty() || declined.reason() != Reason.DUPLICATE_MESSAGE_ID)) {

@@ -68,7 +68,11 @@ record ForgottenFile(FileKeys names, Map<CreditTransfer, KeyUse> found) {
     Step overrule(CreditTransfer asked, Step step, TransferCheck check) {
         KeyUse use = found.get(asked);
         if (use == null || !(FileRecord.of(use) instanceof Ran ran)) {
-            return step instanceof Pay ? new Write(new Declined(Reason.ABORTED_SETTLEMENT_TIMEOUT)) : step;
+            return switch (step) {
+                case Pay _, PaymentPlan.Wait _ -> new Write(new Declined(Reason.ABORTED_SETTLEMENT_TIMEOUT));
+                case PaymentPlan.Leave(Declined lack) -> new Write(lack);
+                case Write write -> write;
+            };
         }
         Optional<Fingerprint> own = check.check(
                         asItWasRead(asked, ran.transaction().origin()))

@@ -34,7 +34,7 @@ public interface Mandate {
     default void signed(List<TransactionKey> transactions) {}
 
     /** Checks that the mandate still holds, once a file has arrived and before anything is sent. */
-    default void beginSending() {}
+    default void requireInForce() {}
 
     /** Counts the answer to a transfer that this request sent. */
     default void answered(Answer answer) {}

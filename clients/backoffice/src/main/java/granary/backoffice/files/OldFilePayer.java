@@ -176,7 +176,13 @@ public final class OldFilePayer implements OldPayer {
                 signed.stream().map(own -> own.key().origin()).toList());
         // A payer that found the file open and an item missing would decide that item anew.
         into.write(notes.stream());
-        return Stream.of(note(key, content, opened), note(names.message(messageId), content, opened));
+        // One note takes both keys, or the file could be opened anew after it had been reported as unpaid.
+        PaymentKey message = names.message(messageId);
+        var _ = LogImport.requireUsed(into.keys().use(List.of(key), into.patience(), attempt -> {
+            List<PaymentKey> guards = attempt.view().find(message).isEmpty() ? List.of(message) : List.of();
+            return attempt.signNotes(List.of(attempt.note(0, content, guards, opened.toNote())));
+        }));
+        return Stream.of(note(message, content, opened));
     }
 
     private void learn(String iban, long account) {

@@ -8,6 +8,7 @@ import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.client.AccountFinder;
+import granary.client.interbank.ParExchange;
 import granary.client.interbank.PaymentRouter;
 import granary.client.interbank.Route;
 import granary.client.keys.Attempt;
@@ -54,9 +55,16 @@ final class PaymentPlan {
         }
     }
 
+    /** This folder lacks an IBAN, a key or a route that another may have, so the payment stays undecided. */
+    record Leave(Declined lack) implements Step {}
+
+    /** Its route can carry it, but not beside the payments before it, of which the ledger may refuse some. */
+    record Wait(Pay pay) implements Step {}
+
     private final FilePayer payer;
     private final KeyView view;
     private final FileKeys names;
+    private final ProofBundle proofs;
     private final TransferCheck check;
     private final PaymentRouter router;
     private final List<Step> steps;
@@ -69,7 +77,7 @@ final class PaymentPlan {
         this.payer = payer;
         this.view = view;
         names = payer.log().names();
-        ProofBundle proofs = ProofBundle.from(genesis(), payer.client(), payer.timeLeft());
+        proofs = ProofBundle.from(genesis(), payer.client(), payer.timeLeft());
         check = new TransferCheck(proofs, payer.wallet(), payer.ibans(), awaitDates(payer, view, payments));
         router = new PaymentRouter(payer.routes(), proofs, payer.wallet());
         steps = routed(payments.stream()
@@ -124,7 +132,7 @@ final class PaymentPlan {
     /** Counts the transfers against the mandate, but for those that an earlier plan has counted, and adds them to those. */
     void spend(Set<CreditTransfer> counted) {
         for (Step step : steps) {
-            if (step instanceof Pay pay && counted.add(pay.asked)) {
+            if ((step instanceof Wait waiting ? waiting.pay : step) instanceof Pay pay && counted.add(pay.asked)) {
                 payer.mandate().spend(pay.payable.transfer().from(), pay.payable.asset(), pay.asked.amount());
             }
         }
@@ -140,6 +148,7 @@ final class PaymentPlan {
             switch (steps.get(place)) {
                 case Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) ->
                     notes.add(attempt.note(index, fingerprint, guards, record.toNote()));
+                case Leave _, Wait _ -> attempt.leave(index);
                 case Pay pay -> {
                     signersOf.put(pay.payable.transfer().from(), pay.payable.signers());
                     transfers.add(body(pay, attempt, index));
@@ -197,7 +206,8 @@ final class PaymentPlan {
         }
         unpaid.addAll(keys);
         return switch (checked) {
-            case Unpayable unpayable -> new Write(unpayable.declined());
+            case Unpayable unpayable ->
+                unpayable.isLocal() ? new Leave(unpayable.declined()) : new Write(unpayable.declined());
             case Payable payable
             when keys.size() > Guards.MAX ->
                 throw new TradeException(
@@ -226,7 +236,7 @@ final class PaymentPlan {
     private List<Step> routed(List<Step> direct) {
         var creditors = new ArrayList<Long>();
         for (Step step : direct) {
-            if (step instanceof Pay pay && router.hasRoutesFrom(pay.payable.asset())) {
+            if (step instanceof Pay pay) {
                 creditors.add(pay.payable.transfer().to());
             }
         }
@@ -244,21 +254,34 @@ final class PaymentPlan {
 
     private Step routed(Pay pay, Map<Long, Account> creditors) {
         Account creditor = creditors.get(pay.payable.transfer().to());
-        if (creditor == null) {
+        if (creditor == null || creditor.asset().equals(pay.payable.asset())) {
             return pay;
         }
+        boolean fitsAlone = false;
         try {
-            Optional<Route> route = router.admit(pay.payable.transfer(), pay.payable.asset(), creditor.asset());
-            return new Pay(pay.asked, pay.payable, route, pay.guards);
+            Transfer transfer = pay.payable.transfer();
+            Optional<Route> route = router.find(transfer, pay.payable.asset(), creditor.asset());
+            if (route.isPresent()) {
+                fitsAlone =
+                        transfer.amount() <= proofs.account(route.get().out()).balance();
+                router.reserve(transfer, route.get());
+            }
+            return route.isEmpty() && ParExchange.holds(pay.payable.asset(), creditor.asset(), proofs)
+                    ? new Leave(new Declined(Reason.INVALID_CREDITOR_ACCOUNT_CURRENCY))
+                    : new Pay(pay.asked, pay.payable, route, pay.guards);
         } catch (TradeException obstacle) {
             if (obstacle.reason() == TradeException.Reason.UNANSWERED) {
                 throw obstacle;
+            }
+            if (fitsAlone) {
+                return new Wait(pay);
             }
             // A note has room only for the first sentence, without the route's name.
             String why = String.valueOf(obstacle.getMessage())
                     .replaceFirst("^the route from \\S+ to \\S+", "it")
                     .replaceFirst("\\. .*", "");
-            return new Write(new Declined(Reason.SETTLEMENT_FAILED, why));
+            var declined = new Declined(Reason.SETTLEMENT_FAILED, why);
+            return obstacle.isLocal() ? new Leave(declined) : new Write(declined);
         }
     }
 

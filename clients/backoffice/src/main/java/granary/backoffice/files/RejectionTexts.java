@@ -28,6 +28,7 @@ final class RejectionTexts {
             case NOT_ALLOWED_CURRENCY -> "Ccy is not the code of the debtor's asset";
             case INVALID_AMOUNT -> "the amount must be above zero, and fit the asset without rounding";
             case TRANSACTION_FORBIDDEN -> "the payer had no key for the debtor's account";
+            case INVALID_CREDITOR_ACCOUNT_CURRENCY -> "to pay into another bank's money, add a route";
             case SETTLEMENT_FAILED -> "its route cannot carry it";
             case ABORTED_SETTLEMENT_TIMEOUT -> "expired: it never ran, so send it in a new file";
             case DUPLICATION -> "it was paid by another file";

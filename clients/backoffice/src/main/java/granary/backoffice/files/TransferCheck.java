@@ -1,6 +1,7 @@
 package granary.backoffice.files;
 
 import granary.backoffice.files.FileRecord.Declined;
+import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.CurrencyCodes;
 import granary.backoffice.iso20022.IbanTable;
@@ -35,7 +36,8 @@ final class TransferCheck {
         }
     }
 
-    record Unpayable(Declined declined, Optional<Transfer> meant) implements Result {}
+    /** @param isLocal whether only this folder's lack of an IBAN or a key stands in the way */
+    record Unpayable(Declined declined, Optional<Transfer> meant, boolean isLocal) implements Result {}
 
     private final ProofBundle proofBundle;
     private final Wallet wallet;
@@ -53,7 +55,7 @@ final class TransferCheck {
     Result check(CreditTransfer asked) {
         Result result = checkTransfer(asked);
         return obstacleTo(asked)
-                .<Result>map(obstacle -> new Unpayable(new Declined(obstacle), result.meant()))
+                .<Result>map(obstacle -> new Unpayable(new Declined(obstacle), result.meant(), false))
                 .orElse(result);
     }
 
@@ -73,11 +75,11 @@ final class TransferCheck {
         Optional<Account> debtor = ibans.numberOf(asked.debtor())
                 .flatMap(number -> proofBundle.proofOf(number).account());
         if (debtor.isEmpty()) {
-            return unpayable(Reason.INVALID_DEBTOR_ACCOUNT_NUMBER, "");
+            return unknown(Reason.INVALID_DEBTOR_ACCOUNT_NUMBER, asked.debtor());
         }
         return ibans.numberOf(asked.creditor())
                 .map(creditor -> check(asked, debtor.get(), creditor))
-                .orElseGet(() -> unpayable(Reason.INVALID_CREDITOR_ACCOUNT_NUMBER, ""));
+                .orElseGet(() -> unknown(Reason.INVALID_CREDITOR_ACCOUNT_NUMBER, asked.creditor()));
     }
 
     private Result check(CreditTransfer asked, Account debtor, long creditor) {
@@ -93,7 +95,7 @@ final class TransferCheck {
             long minorUnits = Amounts.parse(asked.amount().stripTrailingZeros().toPlainString(), scale);
             var transfer = new Transfer(debtor.number(), creditor, minorUnits);
             return keys.size() < debtor.keys().threshold()
-                    ? new Unpayable(new Declined(Reason.TRANSACTION_FORBIDDEN), Optional.of(transfer))
+                    ? new Unpayable(new Declined(Reason.TRANSACTION_FORBIDDEN), Optional.of(transfer), true)
                     : new Payable(transfer, debtor.asset(), keys);
         } catch (TradeException _) {
             return unpayable(Reason.INVALID_AMOUNT, "%s has %d decimal places".formatted(debtor.asset(), scale));
@@ -101,6 +103,10 @@ final class TransferCheck {
     }
 
     private static Unpayable unpayable(Reason reason, String argument) {
-        return new Unpayable(new Declined(reason, argument), Optional.empty());
+        return new Unpayable(new Declined(reason, argument), Optional.empty(), false);
+    }
+
+    private static Unpayable unknown(Reason reason, AccountName name) {
+        return new Unpayable(new Declined(reason), Optional.empty(), name.scheme() == AccountName.Scheme.IBAN);
     }
 }

@@ -91,7 +91,7 @@ public final class Pain002 {
             payment.addStsRsnInf(reason(rejected.rejection()));
         } else if (status instanceof PaymentStatus.Unacceptable forecast) {
             payment.addStsRsnInf(
-                    reason(forecast.rejection()).addAddtlInf("this was only a check, so the file may still pay it"));
+                    reason(forecast.rejection()).addAddtlInf("it has not been rejected, so the file may still pay it"));
         } else if (transfer.reference().isCutInLedger()) {
             payment.addStsRsnInf(new StatusReasonInformation12()
                     .addAddtlInf("the remittance text is cut: with the EndToEndId it may have 140 bytes"));

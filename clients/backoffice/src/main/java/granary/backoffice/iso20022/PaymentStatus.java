@@ -53,7 +53,7 @@ public sealed interface PaymentStatus {
         }
     }
 
-    /** The file was only checked. This payment would be rejected now, but the cause may be gone when it is sent. */
+    /** This payer cannot sign the payment now, but nothing has rejected it, so it may yet be paid. */
     record Unacceptable(Rejection rejection) implements PaymentStatus {
         @Override
         public String code() {

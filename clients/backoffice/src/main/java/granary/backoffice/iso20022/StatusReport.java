@@ -30,7 +30,7 @@ public record StatusReport(
     }
 
     public boolean isFinal() {
-        return count(PaymentStatus.Pending.class) == 0;
+        return count(PaymentStatus.Pending.class) + count(PaymentStatus.Unacceptable.class) == 0;
     }
 
     /** A group is pending while any of its payments is, so that no reader stops asking too soon. */

@@ -83,7 +83,7 @@ public record PaymentFileRoutes(
 
         /** Taking a message id or rejecting a payment is as final as paying, and the body may have been slow. */
         @Override
-        public void beginSending() {
+        public void requireInForce() {
             call.requireStillAdmitted();
         }
 

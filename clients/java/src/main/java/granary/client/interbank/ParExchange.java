@@ -7,14 +7,18 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
 
 /** Checks that two issuers' assets are the same currency and scale, so that they can be exchanged at par. */
-final class ParExchange {
+public final class ParExchange {
     private ParExchange() {}
 
+    public static boolean holds(AssetId one, AssetId other, ProofBundle proofBundle) {
+        return one.code().equals(other.code())
+                && proofBundle.asset(one).goods() instanceof Goods.Currency
+                && proofBundle.asset(other).goods() instanceof Goods.Currency
+                && proofBundle.scale(one) == proofBundle.scale(other);
+    }
+
     static void require(AssetId one, AssetId other, ProofBundle proofBundle) {
-        if (!one.code().equals(other.code())
-                || !(proofBundle.asset(one).goods() instanceof Goods.Currency)
-                || !(proofBundle.asset(other).goods() instanceof Goods.Currency)
-                || proofBundle.scale(one) != proofBundle.scale(other)) {
+        if (!holds(one, other, proofBundle)) {
             throw new TradeException(
                     Reason.WRONG_ASSET,
                     "%s and %s are not one currency with one scale. To exchange them, draft a trade"

@@ -28,6 +28,8 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Runs the {@code pay} command for an ISO 20022 {@code pain.001} file, and reports each payment's status. */
 final class PaymentInitiationRun {
@@ -84,24 +86,26 @@ final class PaymentInitiationRun {
 
     private void print(StatusReport report, LedgerAccess ledger) {
         List<RejectedPayment> rejected = rejected(report);
+        List<RejectedPayment> left = objections(report, this::isLeft);
         long pending = report.count(PaymentStatus.Pending.class);
         var json = new LinkedHashMap<String, Object>();
         json.put("message_id", report.file().messageId());
         json.put("status", report.code());
         json.put("payments", report.file().transfers().size());
         json.put("settled", report.count(PaymentStatus.Settled.class));
-        json.put("pending", pending);
+        json.put("pending", pending + left.size());
+        json.put("left", left);
         json.put("rejected", rejected);
         report.rejection().ifPresent(rejection -> json.put("file_rejected", rejection));
 
         var lines = new ArrayList<String>();
         lines.add(headline(report));
-        rejected.stream()
-                .limit(MOST_REJECTIONS_LISTED)
-                .forEach(payment ->
-                        lines.add("  %s: %s: %s".formatted(payment.end_to_end_id, payment.code, payment.detail)));
-        if (rejected.size() > MOST_REJECTIONS_LISTED) {
-            lines.add("  and %,d more, which --report lists.".formatted(rejected.size() - MOST_REJECTIONS_LISTED));
+        lines.addAll(listed(rejected));
+        if (!left.isEmpty()) {
+            lines.add(
+                    "%,d are pending, because this folder cannot pay them. Add what it lacks and pay this same file again, or cancel the file."
+                            .formatted(left.size()));
+            lines.addAll(listed(left));
         }
         if (pending > 0) {
             lines.add("%,d are pending. Pay this same file again: nobody is paid twice.".formatted(pending));
@@ -114,7 +118,19 @@ final class PaymentInitiationRun {
         common.print(json, words);
     }
 
-    private static String headline(StatusReport report) {
+    private static List<String> listed(List<RejectedPayment> payments) {
+        var lines = new ArrayList<String>();
+        payments.stream()
+                .limit(MOST_REJECTIONS_LISTED)
+                .forEach(payment ->
+                        lines.add("  %s: %s: %s".formatted(payment.end_to_end_id, payment.code, payment.detail)));
+        if (payments.size() > MOST_REJECTIONS_LISTED) {
+            lines.add("  and %,d more, which --report lists.".formatted(payments.size() - MOST_REJECTIONS_LISTED));
+        }
+        return lines;
+    }
+
+    private String headline(StatusReport report) {
         long acceptable = report.count(PaymentStatus.Acceptable.class);
         return report.rejection()
                 .map(rejection -> "The file is rejected, and nothing was signed for it. " + rejection + ".")
@@ -125,16 +141,24 @@ final class PaymentInitiationRun {
                                 report.statuses().size(),
                                 acceptable > 0 ? "would be signed" : "are settled",
                                 rejected(report).size(),
-                                report.count(PaymentStatus.Unacceptable.class) > 0 ? "would be rejected" : "rejected"));
+                                options.onlyCheck ? "would not be paid" : "rejected"));
     }
 
-    private static List<RejectedPayment> rejected(StatusReport report) {
+    private boolean isLeft(PaymentStatus status) {
+        return !options.onlyCheck && status instanceof PaymentStatus.Unacceptable;
+    }
+
+    private List<RejectedPayment> rejected(StatusReport report) {
+        return objections(report, status -> !isLeft(status));
+    }
+
+    private static List<RejectedPayment> objections(StatusReport report, Predicate<PaymentStatus> wanted) {
         var rejected = new ArrayList<RejectedPayment>();
         for (int place = 0; place < report.statuses().size(); place++) {
             String id = report.file().transfers().get(place).endToEndId();
-            report.statuses()
-                    .get(place)
-                    .objection()
+            Optional.of(report.statuses().get(place))
+                    .filter(wanted)
+                    .flatMap(PaymentStatus::objection)
                     .ifPresent(why -> rejected.add(new RejectedPayment(id, why.code(), why.detail())));
         }
         return rejected;
