@@ -11,6 +11,7 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +133,18 @@ class RevocationTest extends SilentLedgerFixture {
                         .header("Authorization", "Bearer " + token)
                         .timeout(Duration.ofSeconds(30)))))
                 .isEqualTo("unanswered");
+    }
+
+    /** B2216. An {@code EventSource} never reconnects after any status but 200. */
+    @Test
+    void aStreamThatCannotBeginYetEndsAsOneThatIsToBeResumed() {
+        String token = createAndCutOff();
+
+        HttpResponse<String> answer = send(request("/v1/members/0/feed").header("Authorization", "Bearer " + token));
+
+        assertThat(answer.statusCode()).isEqualTo(200);
+        assertThat(answer.headers().firstValue("Content-Type").orElseThrow()).startsWith("text/event-stream");
+        assertThat(answer.body()).matches("retry: \\d+\n: unanswered\n\n");
     }
 
     @Test

@@ -56,6 +56,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -344,6 +345,31 @@ class InterbankIT extends GatewayFixture {
 
         assertThat(caller.signed(BULK, code, orders).join().ok().get("settled").intValue())
                 .isEqualTo(2);
+    }
+
+    /** B2214. An owner signs once for each payer, and only so often before some of those payments have run. */
+    @Test
+    void aBulkOfManyPayersIsSentInLotsAsItsRoutesOwnerSigns() throws IOException {
+        south.offerRouteTo(north);
+        Path token = north.terminal.dir().resolve("token");
+        demo().run("route add --in %d --out %d --gateway %s --token-file %s", south.in, south.out, south.url(), token)
+                .done();
+        Path accounts = Files.writeString(
+                dir.resolve("payers.csv"),
+                IntStream.range(5000, 5257)
+                        .mapToObj(serial -> serial + "," + code + ",1.00\n")
+                        .collect(Collectors.joining("", "serial,asset,balance\n", "")));
+        demo().run("account import %s --member 40", accounts).done();
+
+        JsonNode answer = gateway.signed(
+                        BULK + "?wait=120",
+                        bulk(257, place -> transfer(45L * (5000 + place) + 40, south.customer, "0.01")))
+                .ok();
+
+        assertThat(answer.get("settled").intValue()).isEqualTo(257);
+        assertThat(TransactionId.parse(answer.at("/results/256/id").asString()).timeMillis())
+                .isGreaterThan(TransactionId.parse(answer.at("/results/0/id").asString())
+                        .timeMillis());
     }
 
     /** B2014. */

@@ -68,7 +68,7 @@ final class AttemptSigner {
     }
 
     /**
-     * Signs a whole bulk in the attempt that is to open it, and throws its first mistake. Its items are unused in that
+     * Signs a bulk, or its first lot, in the attempt that is to open it, and throws its first mistake. Its items are unused in that
      * attempt's view, since none is sent before the opening has been saved.
      */
     List<Transaction> whole(Attempt opening, List<PaymentKey> items) {
@@ -140,6 +140,11 @@ final class AttemptSigner {
             @Override
             public void refuse(int place) {
                 noting.accept(place, KeyOutcome.Reason.NO_ROUTE.note());
+            }
+
+            @Override
+            public void defer(int place) {
+                attempt.defer(place);
             }
 
             @Override

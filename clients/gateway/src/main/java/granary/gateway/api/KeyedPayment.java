@@ -158,7 +158,12 @@ final class KeyedPayment {
         } else if (!bulk) {
             return signer.logged(signed);
         }
-        unsent = signer.logged(signed);
+        if (signed.size() == request.size()) {
+            unsent = signer.logged(signed);
+        } else {
+            // Only a first lot was signed, as a check. The lots are signed anew once the bulk has begun.
+            call.admitNote();
+        }
         return signer.note(
                 attempt,
                 new BulkRoutes(keys.names(), key).guardsFor(request.routesTaken()),

@@ -27,6 +27,9 @@ interface PaymentRequest {
 
         /** Leaves the transfer to a gateway that has what this one lacks. */
         void leave(int place, String lack);
+
+        /** Keeps the transfer until those that are signed now have run. */
+        void defer(int place);
     }
 
     int size();

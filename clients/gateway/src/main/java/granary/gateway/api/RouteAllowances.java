@@ -19,7 +19,7 @@ import java.util.function.Function;
  * payment of each line, drawn in secret, stands for them all. This class is thread-safe.
  */
 public final class RouteAllowances {
-    /** This is enough for the largest bulk or file, and half of another. */
+    /** This is enough for the largest bulk or file of one payer, and half of another. */
     static final long BASIC_BYTES = 960 << 10;
 
     static final long MAX_SAVED_BYTES = 4 << 20;

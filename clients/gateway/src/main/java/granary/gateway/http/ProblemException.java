@@ -4,6 +4,7 @@ import granary.gateway.access.TokenGrant;
 import granary.protocol.register.RecordProof;
 import io.javalin.http.Context;
 import java.time.Duration;
+import java.util.Optional;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -73,6 +74,17 @@ public final class ProblemException extends RuntimeException {
         RequestLogContext.find(context).ifPresent(notes -> notes.fail(type.code()));
         if (context.res().isCommitted()) {
             ResponseBody.cut(context);
+            return;
+        }
+        if (is(Problem.UNANSWERED)
+                && RequestLogContext.find(context)
+                        .flatMap(RequestLogContext::requestClass)
+                        .equals(Optional.of(RequestClass.STREAMING))) {
+            // By its standard, a reader of events reconnects after an end, but never after another status.
+            context.status(200)
+                    .contentType("text/event-stream")
+                    .result("retry: " + retryAfter.toMillis() + "\n: " + type.code() + "\n\n");
+            ResponseBody.deliver(context);
             return;
         }
         if (type.retry() == RetryAdvice.SAME) {

@@ -35,6 +35,7 @@ public final class Attempt {
     private final List<Integer> open;
     private final Map<Integer, Answer> previous;
     private final Set<Integer> left = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> deferred = ConcurrentHashMap.newKeySet();
 
     Attempt(Claimant claimant, KeyView view, List<PaymentKey> keys, List<Integer> open, Map<Integer, Answer> previous) {
         this.claimant = claimant;
@@ -52,6 +53,15 @@ public final class Attempt {
     /** Leaves an open key unused for the rest of this call, as for a payment that only another payer can sign. */
     public void leave(int index) {
         left.add(index);
+    }
+
+    /** Keeps an open key for this call's next attempt, which begins when this one's transactions have ended. */
+    public void defer(int index) {
+        deferred.add(index);
+    }
+
+    boolean defers(int index) {
+        return deferred.contains(index);
     }
 
     Set<Integer> left() {

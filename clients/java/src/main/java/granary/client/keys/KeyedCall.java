@@ -147,7 +147,10 @@ final class KeyedCall {
         List<Integer> claimed = signed.stream()
                 .map(transaction -> requireSound(transaction, attempt.view()))
                 .toList();
-        if (!claimed.stream().sorted().toList().equals(open())) {
+        if (!claimed.stream()
+                .sorted()
+                .toList()
+                .equals(open().stream().filter(index -> !attempt.defers(index)).toList())) {
             throw new IllegalArgumentException("an attempt needs one transaction for each open key");
         }
         List<Transaction> complete = TimedSigning.await(

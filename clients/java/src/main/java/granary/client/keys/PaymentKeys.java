@@ -103,7 +103,7 @@ public final class PaymentKeys implements AutoCloseable {
     /**
      * Has each key used, and returns its answer, in order. A key that is used already costs one local look-up.
      *
-     * <p>For the others, {@code sign} is called, and returns one transaction for each of {@link Attempt#open} that it does not leave, in any
+     * <p>For the others, {@code sign} is called, and returns one transaction for each of {@link Attempt#open} that it does not leave or defer, in any
      * order. Each has a claim from the attempt, and all its signatures but the claim's. It is called again, with a later
      * view, for keys that a transaction ended without using. Whatever it throws is passed on, unless the log then shows
      * that an open key has been used. It may throw after an earlier attempt of this call has been sent.
