@@ -14,6 +14,7 @@ A copy has the same genesis and keys, and kept the original's ports if they were
 
 Ports belong to the path at which the nodes were last started, which their pid files have recorded since 0.2.0. A stopped folder at any other path takes new ports, for its gateway too.
 It does so at its first command, and not only at `up`, or a payment in a fresh copy would run on the original. `inspect` changes nothing, since it reaches no node.
+A folder with no nodes is only a client, and keeps its addresses. Our first fix moved those too, so that a second gateway in such a folder was never ready.
 
 | Option | Why not |
 |---|---|

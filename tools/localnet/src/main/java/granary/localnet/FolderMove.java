@@ -41,12 +41,13 @@ record FolderMove(NetworkFolder folder) {
         replace(nameFile(), nameOfThisCopy());
     }
 
-    /** Whether the folder is stopped, and is not at the path to which its ports belong. */
+    /** Whether the folder has nodes, is stopped, and is not at the path to which its ports belong. */
     boolean isDisplaced() throws IOException {
         List<PidFile> pidFiles = folder.homes().stream().map(NodeHome::pidFile).toList();
-        if (pidFiles.stream()
-                .anyMatch(file ->
-                        file.wasStartedHere().orElse(false) || file.process().isPresent())) {
+        if (pidFiles.isEmpty()
+                || pidFiles.stream()
+                        .anyMatch(file -> file.wasStartedHere().orElse(false)
+                                || file.process().isPresent())) {
             return false;
         }
         return isNewCopy()

@@ -141,6 +141,15 @@ class LocalNetworkTest {
     }
 
     @Test
+    void aFolderWithNoNodesIsAClientOfItsOriginal() throws IOException {
+        Path original = networkThatHasRun();
+        Path client = copy(original, "client");
+        Folders.delete(client.resolve("nodes"));
+
+        assertThat(portsOf(LocalNetwork.open(client))).isEqualTo(portsOf(LocalNetwork.open(original)));
+    }
+
+    @Test
     void aBackupThatIsRestoredInPlaceKeepsItsPorts() throws IOException {
         Path original = networkThatHasRun();
         List<Integer> ports = portsOf(LocalNetwork.open(original));
