@@ -25,7 +25,10 @@ so the node still counts its disk as lost: an orderer takes its fence, and a hol
 | Go on in the same database, and read damage as absence | A compaction that meets the damage stops all writes. A lost deletion or vote would go unnoticed |
 | RocksDB's `RepairDB` | Its Java library does not offer it |
 | Salvage while the node runs | A repair that had begun would have to look again for each piece that turns up. A converted database is small, so little time would be saved |
-| After a bad blob header, search for the next good one | A plain piece is a member's own bytes, and can hold a false record. The tables have the true offsets |
+| After a bad blob header, believe the next good one | A plain piece is a member's own bytes, and can hold a false record. The tables have the true offsets, and a record that none names is kept only if its own hash proves it |
+
+Independent testing of the first version, by a model, brought two more cases. A table was read from both ends, and the rest was halved at most 1,024 times. With damage in its first or last block, all those tries went to keys
+that no row has, and everything up to a second bad block was lost. The search now drops a half that meets the same block. And an earlier release's copy that could not be read could halt a sound node, so it is now left for a later start.
 
 ## Figures
 

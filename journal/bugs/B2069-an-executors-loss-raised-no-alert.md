@@ -16,7 +16,7 @@ An executor with a seat that starts on a lost log counts `disk_losses`, and warn
 
 Two more alerts could stay silent, as `promtool` then showed.
 
-- A second loss begins a new process, whose counter is as high as the old one. `GranaryDataLost` now also fires for any loss in a process that started within the hour.
+- `GranaryDataLost` missed [a second loss](B2211-a-second-loss-raised-no-alert.md).
 - `GranaryChainStalled` takes the newest block of any node, so it missed a stall of execution alone. `GranaryExecutionStalled` fires for that.
 
 ## Tests

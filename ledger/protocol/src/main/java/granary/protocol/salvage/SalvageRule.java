@@ -89,7 +89,7 @@ public final class SalvageRule {
         }
     }
 
-    /** Takes a row that may be damaged. */
+    /** Takes a row that may be damaged, or made up by a member. */
     public Optional<Disk.Entry> keepUnchecked(Disk.Entry row) {
         return tables.stream()
                         .anyMatch(table ->
@@ -118,7 +118,7 @@ public final class SalvageRule {
         MalformedException.require(
                 in.remaining() == 0 && Arrays.equals(key, row.key().array()), "the piece is of another batch");
         MalformedException.require(
-                pieces.size() > 1
+                pieces.stream().map(Piece::index).distinct().count() >= Math.max(2, code.piecesNeeded())
                         || pieces.stream().anyMatch(piece -> piece.index() == code.pieceOf(self.index(), header.id())),
                 "the piece is another seat's");
         MalformedException.require(

@@ -42,9 +42,14 @@ final class DamagedCopies {
         Folders.sync(dataFolder);
     }
 
+    /** The node has run without such a copy, so one that it cannot read is left for a later start. */
     static void resumeThoseNeverSalvaged(Path dataFolder) throws IOException {
         for (Path copy : List.of(dataFolder.resolve(LATEST), dataFolder.resolve(FIRST))) {
-            if (Files.isDirectory(copy) && Files.notExists(copy.resolve(SALVAGED))) {
+            File[] files = copy.toFile().listFiles();
+            if (files != null
+                    && !isSalvaged(copy)
+                    && Files.isWritable(copy)
+                    && Stream.of(files).allMatch(File::canRead)) {
                 setAside(dataFolder, copy);
             }
         }
@@ -61,8 +66,11 @@ final class DamagedCopies {
     /** Returns the name that the salvaged files get. Only the first copy and the latest are kept. */
     static synchronized String completePartial(Path dataFolder) throws IOException {
         String name = Files.exists(dataFolder.resolve(FIRST)) ? LATEST : FIRST;
-        Folders.delete(dataFolder.resolve(name));
         Path partial = Files.createDirectories(dataFolder.resolve(PARTIAL));
+        if (Files.exists(dataFolder.resolve(name)) && !isSalvaged(dataFolder.resolve(name))) {
+            return PARTIAL;
+        }
+        Folders.delete(dataFolder.resolve(name));
         Files.write(partial.resolve(SALVAGED), new byte[0]);
         Files.move(partial, dataFolder.resolve(name), StandardCopyOption.ATOMIC_MOVE);
         return name;
@@ -76,6 +84,7 @@ final class DamagedCopies {
     private static long mostRoom(Path dataFolder) {
         return dataFolder.toFile().getUsableSpace()
                 + DELETABLE.stream()
+                        .filter(copy -> isSalvaged(dataFolder.resolve(copy)))
                         .flatMap(copy -> Stream.ofNullable(
                                 dataFolder.resolve(copy).toFile().listFiles()))
                         .flatMap(Stream::of)
@@ -92,12 +101,16 @@ final class DamagedCopies {
     static synchronized long deleteUntilFree(Path dataFolder, long bytes) throws IOException {
         long freeBytes = dataFolder.toFile().getUsableSpace();
         for (String copy : DELETABLE) {
-            if (freeBytes < bytes && Files.exists(dataFolder.resolve(copy))) {
+            if (freeBytes < bytes && isSalvaged(dataFolder.resolve(copy))) {
                 LOG.warn("the disk is nearly full, so {}, which has been salvaged, is deleted", copy);
                 Folders.delete(dataFolder.resolve(copy));
                 freeBytes = dataFolder.toFile().getUsableSpace();
             }
         }
         return freeBytes;
+    }
+
+    private static boolean isSalvaged(Path copy) {
+        return Files.exists(copy.endsWith(PARTIAL) ? copy : copy.resolve(SALVAGED));
     }
 }

@@ -82,13 +82,14 @@ public final class DatabaseSalvage implements AutoCloseable {
         try {
             var _ = DamagedCopies.deleteUntilFree(dataFolder, 2 * Files.size(file) + SPARE_BYTES);
             Consumer<Disk.Entry> sound = row -> keep(rule.keep(row));
+            Consumer<Disk.Entry> unchecked = row -> keep(rule.keepUnchecked(row));
             if (isBlobFile(file)) {
-                SoundRows.inBlobFile(readable(file), () -> recordStartsIn(file), sound);
+                SoundRows.inBlobFile(readable(file), () -> recordStartsIn(file), sound, unchecked);
             } else if (isTableFile(file)) {
                 Path table = readable(file);
                 if (!TableRows.read(table, ranges, sound, _ -> {})) {
                     write(false);
-                    UnindexedRows.inTable(table, row -> keep(rule.keepUnchecked(row)));
+                    UnindexedRows.inTable(table, unchecked);
                 }
             } else if (file.toString().endsWith(".log")) {
                 SoundRows.inLog(readable(file), sound);

@@ -3,14 +3,15 @@ package granary.runtime.disk;
 import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,39 +59,44 @@ final class SoundRows {
     }
 
     /**
-     * @param starts gives the offsets of the file's records, if one's header is damaged. Searching for the next header would also
-     *     find any that a member has put inside a transaction
+     * @param starts gives the offsets of the file's records, if one's header is damaged. Searching for the next header also
+     *     finds any that a member has put inside a transaction
+     * @param searched takes the rows that only such a search finds
      */
-    static void inBlobFile(Path path, Supplier<NavigableSet<Long>> starts, Consumer<Disk.Entry> each)
+    static void inBlobFile(
+            Path path, Supplier<NavigableSet<Long>> starts, Consumer<Disk.Entry> each, Consumer<Disk.Entry> searched)
             throws IOException {
-        try (var file = new RandomAccessFile(path.toFile(), "r")) {
-            long end = file.length();
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ);
+                var arena = Arena.ofConfined()) {
+            long end = channel.size();
+            var file = channel.map(FileChannel.MapMode.READ_ONLY, 0, end, arena);
             NavigableSet<Long> known = null;
             var header = new byte[BLOB_HEADER_BYTES];
             ByteBuffer fields = ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN);
-            for (long at = BLOB_FILE_HEADER_BYTES; at + BLOB_HEADER_BYTES <= end; ) {
-                file.seek(at);
-                file.readFully(header);
-                long length = fields.getLong(0) + fields.getLong(Long.BYTES);
-                if (fields.getInt(BLOB_HEADER_CHECKSUM_AT) != LogRecords.checksum(header, 0, BLOB_HEADER_CHECKSUM_AT)
-                        || length > end - at - BLOB_HEADER_BYTES) {
-                    // The footer is as long as a header.
-                    if (at + BLOB_HEADER_BYTES == end) {
-                        return;
-                    }
+            // The footer is as long as a header.
+            for (long at = BLOB_FILE_HEADER_BYTES; at + BLOB_HEADER_BYTES < end; ) {
+                file.asSlice(at, BLOB_HEADER_BYTES).asByteBuffer().get(header);
+                long keyBytes = fields.getLong(0);
+                long length = keyBytes + fields.getLong(Long.BYTES);
+                if (keyBytes <= 0
+                        || length < keyBytes
+                        || length > end - at - BLOB_HEADER_BYTES
+                        || fields.getInt(BLOB_HEADER_CHECKSUM_AT)
+                                != LogRecords.checksum(header, 0, BLOB_HEADER_CHECKSUM_AT)) {
                     known = known == null ? starts.get() : known;
-                    at = Objects.requireNonNullElse(known.higher(at), end);
+                    at++;
                     continue;
                 }
                 var row = new byte[Math.toIntExact(length)];
-                file.readFully(row);
+                file.asSlice(at + BLOB_HEADER_BYTES, length).asByteBuffer().get(row);
+                boolean isTrueRecord = known == null || known.contains(at);
                 if (fields.getInt(BLOB_HEADER_CHECKSUM_AT + Integer.BYTES) == LogRecords.checksum(row, 0, row.length)) {
-                    int keyBytes = Math.toIntExact(fields.getLong(0));
-                    each.accept(new Disk.Entry(
-                            Bytes.wrap(Arrays.copyOf(row, keyBytes)),
-                            Bytes.wrap(Arrays.copyOfRange(row, keyBytes, row.length))));
+                    (isTrueRecord ? each : searched)
+                            .accept(new Disk.Entry(
+                                    Bytes.wrap(Arrays.copyOf(row, (int) keyBytes)),
+                                    Bytes.wrap(Arrays.copyOfRange(row, (int) keyBytes, row.length))));
                 }
-                at += BLOB_HEADER_BYTES + length;
+                at += isTrueRecord ? BLOB_HEADER_BYTES + length : 1;
             }
         }
     }

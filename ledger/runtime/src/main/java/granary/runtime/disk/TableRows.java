@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.rocksdb.Options;
@@ -18,11 +19,12 @@ import org.rocksdb.SstFileReader;
 
 /**
  * Reads the sound rows of one table file of RocksDB, without its database. An iterator stops at a damaged block and cannot say
- * where that ends. So a range is read from both ends, and what is left between them is halved and tried again.
+ * where that ends. So the end is found by halving the keys that are left. An error names its block, which
+ * tells whether a later key has met the same one.
  */
 final class TableRows {
-    /** Halving a range that is all damaged would never end. */
-    private static final int MAX_RANGES = 1024;
+    /** No key that is salvaged is this long, so halving ends here. */
+    private static final int KEY_BYTES = 48;
 
     /** A reference to a blob is shorter than this, and every block, finalization and piece is longer. */
     private static final int REFERENCE_BYTES = 33;
@@ -35,6 +37,9 @@ final class TableRows {
     record BlobStart(long fileNumber, long offset) {}
 
     record Range(Bytes from, Bytes until) {}
+
+    /** Keys of which the first leads to a damaged block. */
+    private record Unread(Range keys, String error) {}
 
     private final SstFileReader reader;
     private final Consumer<Disk.Entry> rows;
@@ -62,43 +67,38 @@ final class TableRows {
     }
 
     private void readAroundDamage(Range whole) {
-        Queue<Range> unread = new ArrayDeque<>(List.of(whole));
-        for (int tried = 0; tried < MAX_RANGES && !unread.isEmpty(); tried++) {
-            Range left = readFromOneEnd(readFromOneEnd(unread.remove(), true), false);
-            if (!isEmpty(left)) {
-                Bytes middle = middleOf(left);
-                unread.add(new Range(left.from(), middle));
-                unread.add(new Range(middle, left.until()));
+        Queue<Unread> unread = new ArrayDeque<>();
+        readUpToDamage(whole).ifPresent(unread::add);
+        while (!unread.isEmpty()) {
+            Unread left = unread.remove();
+            var lower = new Range(left.keys().from(), middleOf(left.keys()));
+            var upper = new Range(lower.until(), left.keys().until());
+            if (!isEmpty(lower) && !isEmpty(upper)) {
+                Optional<Unread> beyond = readUpToDamage(upper);
+                beyond.ifPresent(unread::add);
+                if (!beyond.map(Unread::error).equals(Optional.of(left.error()))) {
+                    unread.add(new Unread(lower, left.error()));
+                }
             }
         }
     }
 
-    /** Returns the part that was not reached. */
-    private Range readFromOneEnd(Range range, boolean upwards) {
-        if (isEmpty(range)) {
-            return range;
-        }
-        Range left = range;
-        try (var lower = new Slice(range.from().array());
-                var upper = new Slice(range.until().array());
+    private Optional<Unread> readUpToDamage(Range range) {
+        Bytes next = range.from();
+        try (var upper = new Slice(range.until().array());
                 var options = new ReadOptions();
-                var cursor =
-                        reader.newIterator(options.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
-            Runnable begin = upwards ? cursor::seekToFirst : cursor::seekToLast;
-            Runnable step = upwards ? cursor::next : cursor::prev;
-            for (begin.run(); cursor.isValid(); step.run()) {
+                var cursor = reader.newIterator(options.setIterateUpperBound(upper))) {
+            for (cursor.seek(next.array()); cursor.isValid(); cursor.next()) {
                 var row = new Disk.Entry(Bytes.wrap(cursor.key()), Bytes.wrap(cursor.value()));
-                left = upwards
-                        ? new Range(Bytes.wrap(row.nextKey()), range.until())
-                        : new Range(range.from(), row.key());
+                next = Bytes.wrap(row.nextKey());
                 deliver(row);
             }
             cursor.status();
-            return new Range(range.until(), range.until());
+            return Optional.empty();
         } catch (RocksDBException e) {
             requireDamage(e);
             metDamage = true;
-            return left;
+            return Optional.of(new Unread(new Range(next, range.until()), String.valueOf(e.getMessage())));
         }
     }
 
@@ -120,11 +120,10 @@ final class TableRows {
     }
 
     private static Bytes middleOf(Range range) {
-        int length = 1 + Math.max(range.from().length(), range.until().length());
-        BigInteger sum = new BigInteger(1, Arrays.copyOf(range.from().array(), length))
-                .add(new BigInteger(1, Arrays.copyOf(range.until().array(), length)));
+        BigInteger sum = new BigInteger(1, Arrays.copyOf(range.from().array(), KEY_BYTES))
+                .add(new BigInteger(1, Arrays.copyOf(range.until().array(), KEY_BYTES)));
         // The extra bit keeps the leading zeros.
-        byte[] middle = sum.shiftRight(1).setBit(Byte.SIZE * length).toByteArray();
+        byte[] middle = sum.shiftRight(1).setBit(Byte.SIZE * KEY_BYTES).toByteArray();
         return Bytes.wrap(Arrays.copyOfRange(middle, 1, middle.length));
     }
 

@@ -172,6 +172,47 @@ class DatabaseSalvageTest {
         assertThat(pieces.size() - salvageCopy().size()).isBetween(3, 2 + 26 + 62);
     }
 
+    /** Every key below the first block, however far, leads to that block. */
+    @Test
+    void piecesAfterADamagedFirstBlockAreKeptUpToTheNextDamage() throws IOException {
+        Path table = tableOfCopy();
+        byte[] bytes = Files.readAllBytes(table);
+        Arrays.fill(bytes, 0, SECTOR_BYTES, (byte) 0);
+        bytes[bytes.length * 4 / 5] ^= 1;
+        Files.write(table, bytes);
+
+        assertThat(pieces.size() - salvageCopy().size()).isBetween(2, 26);
+    }
+
+    @Test
+    void anEarlierReleasesCopyThatCannotBeReadIsKeptAndHaltsNothing() throws IOException {
+        Path aside = Files.move(copyDatabase(), dir.resolve("copy/damaged-first"));
+        Files.createSymbolicLink(aside.resolve("999.sst"), dir.resolve("unmounted"));
+
+        try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE);
+                DatabaseSalvage salvage = folder.salvage(new SalvageRule(identity))) {
+            assertThat(salvage).isNull();
+            var _ = DamagedCopies.deleteUntilFree(folder.path(), Long.MAX_VALUE);
+        }
+        assertThat(aside).exists();
+    }
+
+    @Test
+    void blobsAfterABadHeaderAreKeptAlthoughTheirTableIsLost() throws IOException {
+        Files.delete(tableOfCopy());
+        Path blobs = filesOf("copy/db").stream()
+                .filter(file -> file.toString().endsWith(".blob"))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(blobs);
+        Arrays.fill(bytes, 0, SECTOR_BYTES, (byte) 0);
+        Files.write(blobs, bytes);
+
+        assertThat(salvageCopy().size())
+                .as("the log's 500, and all of 50 blobs but one")
+                .isEqualTo(549);
+    }
+
     private Path tableOfCopy() throws IOException {
         var _ = copyDatabase();
         return filesOf("copy/db").stream()
