@@ -22,3 +22,8 @@ Commands that had no guard start a second JVM. Five runs of `balance` took 5.9 s
 ## Tests
 
 `ExitCodeTest.aJvmThatCannotStartIsNoRefusal`, with five forms of line.
+
+## Attempts to break it
+
+Independent testing, by a model, got 1 from a JVM that was out of metaspace, since `System.exit` could not load its classes. The class that ending needs is now loaded first, and a failed exit halts.
+The launcher's new trap also made `granary test --help` end with 3, which is mended.

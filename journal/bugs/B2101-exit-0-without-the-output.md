@@ -22,3 +22,7 @@ A command whose reader closes the pipe early, as `head` does, may end with 3.
 ## Tests
 
 `ExitCodeTest.anAnswerThatCouldNotBeWrittenIsNoSuccess` and `aFileIsWrittenWhereItsLinkPointsAndKeepsItsReaders`. A report on a full disk needs a mount, and was tried only on real processes.
+
+## Attempts to break it
+
+Independent testing, by a model, found that `--report /dev/stdout >> log` now replaced the log, by following the link. A file that is the command's own output is written through that stream. No test covers that.

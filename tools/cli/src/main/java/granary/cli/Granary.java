@@ -54,38 +54,6 @@ import picocli.CommandLine.TypeConversionException;
         synopsisSubcommandLabel = "COMMAND",
         footer = "%nStart with: granary up")
 public final class Granary extends BaseCommand {
-    private static final List<Class<?>> COMMANDS = List.of(
-            UpCommand.class,
-            DownCommand.class,
-            StatusCommand.class,
-            InspectCommand.class,
-            NodeCommand.class,
-            GatewayCommand.class,
-            CeremonyCommand.class,
-            CharterCommand.class,
-            RecoveryCommand.class,
-            AmendCommand.class,
-            UpgradeCommand.class,
-            TransferCommand.class,
-            BalanceCommand.class,
-            KeyCommand.class,
-            AssetCommand.class,
-            AccountCommand.class,
-            HoldCommand.class,
-            TradeCommand.class,
-            RouteCommand.class,
-            NettingCommand.class,
-            StatementCommand.class,
-            FeedCommand.class,
-            FollowCommand.class,
-            PayCommand.class,
-            PaymentCommand.class,
-            ReceiptCommand.class,
-            VerifyCommand.class,
-            AuditCommand.class,
-            EvidenceCommand.class,
-            CompletionCommand.class,
-            CommandLine.HelpCommand.class);
 
     /** These need every other command, or are added to by an extension. */
     private static final Set<String> OF_THE_WHOLE = Set.of("help", "completion", "node");
@@ -99,26 +67,66 @@ public final class Granary extends BaseCommand {
     private Granary() {}
 
     public static void main(String[] args) {
+        Runtime runtime = Runtime.getRuntime();
         try {
+            // Ending needs this class, and a JVM that is out of memory may be unable to load it.
+            Class.forName("java.lang.Shutdown");
             // Digits and capitals must be the same on every machine, in names of files above all.
             Locale.setDefault(Locale.ROOT);
             String name = args.length == 0 ? "" : args[0];
             Preloading.startFor(name);
             System.exit(commandLineFor(name).execute(args));
-        } catch (RuntimeException | Error fault) {
+        } catch (ClassNotFoundException | RuntimeException | Error fault) {
 
             fault.printStackTrace();
             if (List.of(args).contains("--json")) {
                 System.out.println("{\"error\":\"Java failed\",\"retry\":\"same\"}");
             }
+            runtime.exit(ExitCode.UNKNOWN);
         } finally {
             // The JVM would end with 1, which says that the ledger has refused the payment for good.
-            System.exit(ExitCode.UNKNOWN);
+            runtime.halt(ExitCode.UNKNOWN);
         }
     }
 
+    /** This is no constant, since a failure to load those before {@link #main} would end with 1. */
+    private static List<Class<?>> subcommands() {
+        return List.of(
+                UpCommand.class,
+                DownCommand.class,
+                StatusCommand.class,
+                InspectCommand.class,
+                NodeCommand.class,
+                GatewayCommand.class,
+                CeremonyCommand.class,
+                CharterCommand.class,
+                RecoveryCommand.class,
+                AmendCommand.class,
+                UpgradeCommand.class,
+                TransferCommand.class,
+                BalanceCommand.class,
+                KeyCommand.class,
+                AssetCommand.class,
+                AccountCommand.class,
+                HoldCommand.class,
+                TradeCommand.class,
+                RouteCommand.class,
+                NettingCommand.class,
+                StatementCommand.class,
+                FeedCommand.class,
+                FollowCommand.class,
+                PayCommand.class,
+                PaymentCommand.class,
+                ReceiptCommand.class,
+                VerifyCommand.class,
+                AuditCommand.class,
+                EvidenceCommand.class,
+                CompletionCommand.class,
+                CommandLine.HelpCommand.class);
+    }
+
     static CommandLine commandLine() {
-        CommandLine commands = with(COMMANDS);
+        CommandLine commands = with(subcommands());
         ServiceLoader.load(CommandExtension.class)
                 .forEach(extension -> extension.addTo(commands, Granary::commandLine));
         return configured(commands);
@@ -126,7 +134,7 @@ public final class Granary extends BaseCommand {
 
     /** Reading the options of all commands takes longer than most commands do, so this reads only the named one's. */
     static CommandLine commandLineFor(String name) {
-        return COMMANDS.stream()
+        return subcommands().stream()
                 .filter(command -> !OF_THE_WHOLE.contains(name)
                         && command.getAnnotation(Command.class).name().equals(name))
                 .findFirst()

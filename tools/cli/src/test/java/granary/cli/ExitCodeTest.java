@@ -108,6 +108,16 @@ class ExitCodeTest {
         assertThat(dir.resolve("answer")).content().startsWith("{").hasLineCount(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 7, 9})
+    void aJvmThatCanLoadNoMoreClassesIsNoRefusal(int megabytes) throws IOException, InterruptedException {
+        assertThat(launch(
+                        System.getProperty("java.class.path"),
+                        "-XX:MaxMetaspaceSize=" + megabytes + "m",
+                        "pay a.csv --dir " + dir))
+                .isEqualTo(ExitCode.UNKNOWN);
+    }
+
     @Test
     void anErrorOfTheJvmIsNoRefusal() throws IOException, InterruptedException {
         String withoutALibrary = Stream.of(System.getProperty("java.class.path").split(":"))

@@ -3,10 +3,13 @@ package granary.cli.terminal;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Reads and writes the text files that a user names, and ends the command with the reason if that fails. */
 public final class UserFiles {
@@ -21,7 +24,14 @@ public final class UserFiles {
 
     public static void writeOrFail(Path file, AtomicFile.Text text) {
         try {
-            if (Files.exists(file) && !Files.isRegularFile(file)) {
+            Optional<PrintStream> own = ownStreamTo(file);
+            if (own.isPresent()) {
+                var out = new PrintWriter(own.get(), false, StandardCharsets.UTF_8);
+                text.writeTo(out);
+                if (out.checkError()) {
+                    throw new IOException("it is full or closed");
+                }
+            } else if (Files.exists(file) && !Files.isRegularFile(file)) {
                 // A pipe or a device must not be replaced.
                 try (Writer out = Files.newBufferedWriter(file)) {
                     text.writeTo(out);
@@ -62,5 +72,17 @@ public final class UserFiles {
         } catch (IOException e) {
             throw SetupException.unreadable(file, e);
         }
+    }
+
+    /** Replacing the file behind standard output would lose what it has, and the command's answer too. */
+    private static Optional<PrintStream> ownStreamTo(Path file) throws IOException {
+        if (isSame(file, Path.of("/dev/fd/1"))) {
+            return Optional.of(System.out);
+        }
+        return isSame(file, Path.of("/dev/fd/2")) ? Optional.of(System.err) : Optional.empty();
+    }
+
+    private static boolean isSame(Path one, Path other) throws IOException {
+        return Files.exists(one) && Files.exists(other) && Files.isSameFile(one, other);
     }
 }
