@@ -23,3 +23,9 @@ Prometheus reports a gateway that is cut off as down, and no longer as not ready
 ## Tests
 
 `InterbankIT.aTokenCannotFindARoutesBalanceWithRequestsThatCannotPay` and `RevocationTest.aGatewayThatIsCutOffShowsItsMetricsOnlyToItsOperator` failed without the fix.
+
+## What the fix missed
+
+Found by independent testing of the fix, by a model. A funded token still found the balance, from the row that the error named. For such a token the error now names no row and no route, which `InterbankIT` tests.
+
+The fix also blinded the monitor of a gateway that had started in a halt. If a gateway reaches storage but cannot confirm a token, `/metrics` now gives only `granary_gateway_ready 0`. That has no committed test.

@@ -25,3 +25,7 @@ Those two kinds of mistake take a block to report, or 10 s at most if the reques
 ## Tests
 
 In `UnpaidAnswersIT`, `aBulkThatHasBegunIsNeverToBeCorrected` and `noSpoiltRepeatOfASettledPaymentSaysThatNothingWasPaid` failed without the fix. `ErrorMapperTest` puts every code through the rule.
+
+## What the fix missed
+
+Found by independent testing of the fix, by a model. A settled key whose header came twice was still `corrected`, and so was a POST that a redirection had made a GET. Any request with that header now needs the proof. The first case is in `UnpaidAnswersIT`.

@@ -30,3 +30,7 @@ An unchanged request that is sent again after `corrected` gets one 503, and take
 ## Tests
 
 In `UnpaidAnswersIT`, `aTryThatArrivesAfterItsCopyWasCalledAMistakePaysOnlyIfItsCallerSendsItAgain` and `noNumberOfAbandonedTriesPaysAfterAMistake` failed without the fix. One test of `ReplicasIT` now expects the further 503.
+
+## What the fix missed
+
+Found by independent testing of the fix, by a model. A held try paid after a retry that had lost a byte was `corrected`, since that note had no fingerprint. Such a note now counts for every request under the key, at the cost of one 503. A readable body that differs is still another request. `aMistakeUnderAnUnusedKeyIsToBeCorrected` tests it.

@@ -29,3 +29,12 @@ A transfer that no gateway can sign, as after its payer was given other keys, st
 `GatewayKeysIT.aTransferOfABulkThatThisGatewayCannotSignStaysOpenAndTheOthersPay` replaces a test that expected the refusal. It and `InterbankIT.aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem` failed without the fix.
 
 For files there is `BankFileEnquiriesIT.anIbanThatThisFolderLacksLeavesOnlyItsPaymentPending`. `BankFilesIT` and `InterbankIT` now expect `PDNG` for a missing key and route, and `aRejectionStandsWhenItsCauseHasGone` uses `AM04` in place of a missing IBAN.
+
+## What the fix missed
+
+Found by independent testing of the fix, by a model. A begun bulk was still refused for good in two ways.
+
+- The owner's replica had a slow clock, or no `routes.json`. Such a refusal, and one for want of a key, now has `Retry-After`, and ends nothing. A replica whose file lacks just that route cannot be told from an owner that has withdrawn it. Leaving every refusal open was rejected, since a bulk would then never end after a withdrawal.
+- The payer's replica judged by an outdated route. The opening now records the accounts of up to three routes, and only those can end a transfer.
+
+`InterbankIT` has the missing file and the outdated route.

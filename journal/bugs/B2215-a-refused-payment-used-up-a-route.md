@@ -21,3 +21,5 @@ A file that exceeds its route takes more blocks, and what waits counts against a
 ## Tests
 
 `InterbankIT.aPaymentThatTheLedgerRefusesTakesNoRoomInItsRoute`.
+
+The rest of a begun bulk now follows the same rule, which `neitherAnOutdatedRouteNorAnUnfundedTransferEndsOneThatItsRouteCanCarry` tests.

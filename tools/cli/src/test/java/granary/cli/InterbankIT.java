@@ -342,6 +342,10 @@ class InterbankIT extends GatewayFixture {
             caller.signed(BULK, code, orders).join().problem("signer-unavailable");
             Files.writeString(file, content);
         }
+        Path owners = south.terminal.dir().resolve("routes.json");
+        Path aside = Files.move(owners, dir.resolve("aside"));
+        caller.signed(BULK, code, orders).join().problem("signer-unavailable");
+        Files.move(aside, owners);
 
         assertThat(caller.signed(BULK, code, orders).join().ok().get("settled").intValue())
                 .isEqualTo(2);
@@ -384,6 +388,33 @@ class InterbankIT extends GatewayFixture {
                 .problem("refused:insufficient-funds");
         caller.signed(TRANSFERS, transfer(north.customer, south.customer, "500.01"))
                 .problem("no-route");
+        assertThat(caller.signed(BULK, bulk(2, _ -> transfer(north.customer, south.customer, "400.00")))
+                        .problem("no-route")
+                        .get("detail")
+                        .asString())
+                .doesNotContain("transfers[");
+    }
+
+    /** B2043 and B2215. */
+    @Test
+    void neitherAnOutdatedRouteNorAnUnfundedTransferEndsOneThatItsRouteCanCarry() throws IOException {
+        south.offerRouteTo(north);
+        long poor = north.open(north.asset, "");
+        long empty = south.open(south.asset, " --owner route");
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(2, place -> transfer(place == 0 ? poor : north.customer, south.customer, "200.00"));
+        caller.signed(TRANSFERS, transfer(north.customer, south.customer, "1.00"))
+                .ok();
+        openWithoutPaying(caller, code, orders);
+        caller.signed(TRANSFERS, transfer(north.customer, south.customer, "200.00"))
+                .ok();
+
+        north.addRoute(south.in, empty, south.url()).done();
+        caller.signed(BULK, code, orders).join().problem("signer-unavailable");
+        north.addRoute(south.in, south.out, south.url()).done();
+
+        assertThat(caller.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
+                .containsExactly("refused:insufficient-funds", "settled");
     }
 
     @Test

@@ -42,6 +42,7 @@ class UnpaidAnswersIT extends GatewayFixture {
                                         reader.signed(path, path, body),
                                         narrow.signed(path, path, body),
                                         gateway.signed(path + "?wiat=5", path, body),
+                                        gateway.signed(path, path + ", " + path, body),
                                         gateway.signed(path, path, body.substring(1)),
                                         gateway.signed(path, path, body.replace("amount", "amuont")),
                                         gateway.signed(path, path, body.replace("'5'", "'5.0'")))
@@ -59,6 +60,8 @@ class UnpaidAnswersIT extends GatewayFixture {
         try (GatewayCaller low = callerWith("small --may sign --ceiling UNIT@0=4")) {
             assertThat(retryIn(low.signed(TRANSFERS, "typo", order).join())).isEqualTo("corrected");
             assertThat(retryIn(low.signed(TRANSFERS, "typo", "{").join())).isEqualTo("corrected");
+            // The unreadable body may have been a spoilt retry of this one.
+            low.signed(TRANSFERS, "typo", transfer(14, 15, "4")).join().problem("unanswered");
             low.signed(TRANSFERS, "typo", transfer(14, 15, "4")).join().ok();
         }
     }

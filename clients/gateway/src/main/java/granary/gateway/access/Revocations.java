@@ -34,6 +34,9 @@ public final class Revocations implements RevokedTokens {
     /** A view is noticed a little after it came, and must have lapsed {@link #MAX_AGE} after that. */
     private static final Duration MAX_USE = MAX_AGE.minusSeconds(2);
 
+    /** Prometheus gives up after 10 s. */
+    private static final Duration SCRAPE_PATIENCE = Duration.ofSeconds(5);
+
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final PaymentKeys log;
@@ -97,7 +100,7 @@ public final class Revocations implements RevokedTokens {
         Seen seen = newest();
         return (seen != null && !isRecent(seen) && isPresent(seen.view()))
                 ? seen.view().find(keyOf(sha256)).isPresent()
-                : isRevoked(sha256, timeLeft);
+                : isRevoked(sha256, PaymentKeys.within(Collections.min(List.of(SCRAPE_PATIENCE, timeLeft.get()))));
     }
 
     /** Says why no token is served at present, if the log has been read and is too old for that. It never waits. */

@@ -4,6 +4,7 @@ import granary.client.answer.RangeReading;
 import granary.client.file.HandoverFile;
 import granary.client.keys.KeyProgress;
 import granary.client.keys.PaymentKeys;
+import granary.client.trade.TradeException;
 import granary.gateway.access.Revocations;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.ErrorCatalogue;
@@ -106,6 +107,7 @@ public record AboutRoutes(
     }
 
     private void health(ApiCall call) throws InterruptedException {
+        call.requireStillAdmitted();
         Seal seal = services.reads()
                 .fresh(
                         call,
@@ -131,6 +133,20 @@ public record AboutRoutes(
     private void metrics(ApiCall call, RequestAdmission admission) {
         call.grant().requireEveryAccount();
         var page = new Exposition();
+        try {
+            call.requireStillAdmitted();
+        } catch (TradeException unconfirmed) {
+            if (!storage.check()
+                    .completeOnTimeout(false, REFRESH.toNanos(), TimeUnit.NANOSECONDS)
+                    .join()) {
+                throw unconfirmed;
+            }
+            // It is not cut off, so it must not look down. Anybody can learn this much from /ready.
+            page.gauge("granary_gateway_ready", "0, since it cannot confirm any token.")
+                    .sample(0);
+            call.context().contentType(Exposition.CONTENT_TYPE).result(page.toString());
+            return;
+        }
         admission.addTo(page);
         KeyProgress progress = keys.progress();
         page.gauge(

@@ -1,6 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.answer.Answer;
+import granary.client.interbank.Route;
 import granary.client.keys.Attempt;
 import granary.client.keys.Note;
 import granary.gateway.http.ApiCall;
@@ -135,6 +136,11 @@ final class AttemptSigner {
             @Override
             public boolean tookRoute(AssetId from, AssetId to) {
                 return routes.mayHaveTaken(attempt.view(), from, to);
+            }
+
+            @Override
+            public boolean mayHaveTakenAnother(Route route) {
+                return routes.mayHaveTakenAnother(attempt.view(), route);
             }
 
             @Override

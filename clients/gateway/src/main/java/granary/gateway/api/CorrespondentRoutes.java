@@ -26,6 +26,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -42,7 +43,19 @@ public record CorrespondentRoutes(
         routes.post("/v1/routes/sign", admission.admit(RequestClass.ROUTING, this::sign, "wait"));
     }
 
+    /** A refusal that rests on this replica's clock, keys or missing file says that it may pass. */
     private void sign(ApiCall call) {
+        try {
+            checkAndSign(call);
+        } catch (TradeException declined) {
+            if (declined.isLocal() || Files.notExists(routeFile.path())) {
+                call.context().header("Retry-After", "1");
+            }
+            throw declined;
+        }
+    }
+
+    private void checkAndSign(ApiCall call) {
         RequestFields fields = call.body(List.of("key", "bodies"));
         if (fields.list("bodies").size() > Authorisation.MAX_BODIES) {
             throw Problem.TOO_LARGE.because("one signature covers at most " + Authorisation.MAX_BODIES + " bodies");

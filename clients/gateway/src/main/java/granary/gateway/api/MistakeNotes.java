@@ -104,14 +104,15 @@ final class MistakeNotes {
             return Optional.empty();
         }
         Fingerprint reopened = keys.names().reopening(request);
+        // A body that could not be read may have been a spoilt copy of any request.
         Optional<KeyUse> last = notes.reversed().stream()
-                .filter(note -> List.of(request, reopened).contains(note.fingerprint()))
+                .filter(note -> List.of(request, KeyedNote.NO_CONTENT, reopened).contains(note.fingerprint()))
                 .findFirst();
         if (call.isAbandoned()
                 || last.filter(note -> note.height() > knownHeight).isPresent()) {
             throw sendAgain();
         }
-        return last.filter(note -> note.fingerprint().equals(request))
+        return last.filter(note -> !note.fingerprint().equals(reopened))
                 .map(_ -> attempt.note(0, reopened, List.of(), KeyChain.MISTAKE));
     }
 

@@ -20,6 +20,8 @@ interface PaymentRequest {
     interface Begun {
         boolean tookRoutes();
 
+        boolean mayHaveTakenAnother(Route route);
+
         boolean tookRoute(AssetId from, AssetId to);
 
         /** Ends the transfer for good, since the ledger or the route's owner shows that its route cannot carry it. */

@@ -118,6 +118,7 @@ final class TransfersRequest implements PaymentRequest {
             TransactionBody direct =
                     order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
             AssetId wanted = payeeAssets.getOrDefault(order.to(), payer.asset());
+            router.between(payer.asset(), wanted).ifPresent(taken -> routed.put(place, taken));
             Optional<Route> route = router.find(Route.paymentIn(direct), payer.asset(), wanted);
             if (route.isEmpty() && tookRoutes && begun.orElseThrow().tookRoute(payer.asset(), wanted)) {
                 throw TradeException.lacking(
@@ -125,8 +126,8 @@ final class TransfersRequest implements PaymentRequest {
                         "this gateway has no route from " + payer.asset() + " to " + wanted);
             }
             bodies.put(place, route.map(taken -> router.through(taken, direct)).orElse(direct));
-            route.ifPresent(taken -> routed.put(place, taken));
         }));
+        routed.keySet().retainAll(bodies.keySet());
         reserveRoutes(bodies, router, known, begun);
         keepOneLot(bodies, begun);
         return signedByOwners(bodies, router, known, begun);
@@ -167,17 +168,29 @@ final class TransfersRequest implements PaymentRequest {
             Map<Long, PayerReader.Payer> known,
             Optional<Begun> begun) {
         var funds = new HashMap<Long, Long>();
-        routed.forEach((place, route) -> orSetAside(List.of(place), begun, () -> {
-            TransactionBody body = Objects.requireNonNull(bodies.remove(place));
-            Operation.Transfer payment = Route.paymentIn(body);
+        routed.forEach((place, route) -> {
+            Operation.Transfer payment = Route.paymentIn(Objects.requireNonNull(bodies.get(place)));
             long left = funds.getOrDefault(
                     payment.from(), payer(known, payment.from()).balance());
-            if (payment.amount() <= left || call.grant().covers(route.out())) {
+            boolean mayRead = call.grant().covers(route.out());
+            if (payment.amount() > left && !mayRead) {
+                return;
+            }
+            try {
                 router.reserve(payment, route);
                 funds.put(payment.from(), Math.max(0, left - payment.amount()));
+            } catch (TradeException full) {
+                bodies.remove(place);
+                if (begun.isPresent() && router.fitsAlone(payment, route)) {
+                    // The ledger may refuse some of those before it.
+                    begun.get().defer(place);
+                } else if (begun.isEmpty() && !mayRead) {
+                    throw Problem.NO_ROUTE.because("a route cannot carry that much until its owner pays more into it");
+                } else {
+                    setAside(List.of(place), begun, full);
+                }
             }
-            bodies.put(place, body);
-        }));
+        });
     }
 
     private void keepOneLot(SortedMap<Integer, TransactionBody> bodies, Optional<Begun> begun) {
@@ -227,16 +240,24 @@ final class TransfersRequest implements PaymentRequest {
         try {
             step.run();
         } catch (ProblemException | TradeException | MalformedException | NotGrantedException mistake) {
-            ProblemException problem = ErrorMapper.foreseen(mistake).orElseThrow();
-            boolean local =
-                    problem.is(Problem.MISSING_SIGNER) || (mistake instanceof TradeException trade && trade.isLocal());
-            if (begun.isPresent() && local) {
-                places.forEach(place -> begun.get().leave(place, String.valueOf(problem.getMessage())));
-            } else if (begun.isPresent() && isRoutes(problem)) {
-                places.forEach(begun.get()::refuse);
-            } else {
-                throw bulk ? problem.at(nameOf(places.getFirst())) : problem;
-            }
+            setAside(places, begun, mistake);
+        }
+    }
+
+    private void setAside(List<Integer> places, Optional<Begun> begun, RuntimeException mistake) {
+        Route route = routed.get(places.getFirst());
+        ProblemException problem = ErrorMapper.foreseen(mistake).orElseThrow();
+        boolean local = problem.is(Problem.MISSING_SIGNER)
+                || (mistake instanceof TradeException trade && trade.isLocal())
+                || (route != null
+                        && isRoutes(problem)
+                        && begun.filter(rest -> rest.mayHaveTakenAnother(route)).isPresent());
+        if (begun.isPresent() && local) {
+            places.forEach(place -> begun.get().leave(place, String.valueOf(problem.getMessage())));
+        } else if (begun.isPresent() && isRoutes(problem)) {
+            places.forEach(begun.get()::refuse);
+        } else {
+            throw bulk ? problem.at(nameOf(places.getFirst())) : problem;
         }
     }
 

@@ -77,7 +77,8 @@ public final class ErrorMapper {
     }
 
     private static ProblemException advised(ProblemException problem, Context context) {
-        return Unpaid.adviceFor(context.req().getMethod(), context.path(), problem);
+        return Unpaid.adviceFor(
+                context.req().getMethod(), context.path(), context.header("Idempotency-Key") != null, problem);
     }
 
     private ProblemException problem(Throwable failure) {
@@ -137,6 +138,7 @@ public final class ErrorMapper {
         ObjectNode problem = Unpaid.adviceFor(
                         request.getMethod(),
                         String.valueOf(request.getHttpURI().getPath()),
+                        request.getHeaders().contains("Idempotency-Key"),
                         ofStatus(
                                 response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE))))
                 .toJson();

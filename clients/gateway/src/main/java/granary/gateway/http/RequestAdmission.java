@@ -120,7 +120,8 @@ public final class RequestAdmission {
                 var call = new ApiCall(
                         context, requestClass.maxBodyBytesWith(carried), share, List.of(parameters), this, notes);
                 notes.acceptQuery();
-                if (!isUnrevoked(context, requestClass, call::timeLeft)) {
+                // A monitor's routes confirm its token themselves.
+                if (requestClass != RequestClass.MONITORING && !isUnrevoked(context, requestClass, call::timeLeft)) {
                     throw Problem.NO_TOKEN.because("that token is revoked");
                 }
                 if (requestClass == RequestClass.STREAMING) {

@@ -39,11 +39,11 @@ public final class Unpaid {
      * Returns the problem as a request with that method and path may be told it. If this gateway lacks a key or a route,
      * the same request may yet be paid. Any other problem keeps its code, since sending it unchanged will not help.
      */
-    static ProblemException adviceFor(String method, String path, ProblemException problem) {
-        boolean mayPay = !List.of("GET", "HEAD", "OPTIONS").contains(method)
-                && !NEVER_SENDS.matcher(path).matches();
-        // A request with no valid key has no name under which anything could have been paid.
-        if (!mayPay || !problem.retry().saysUnpaid() || problem.isProven() || problem.is(Problem.BAD_IDEMPOTENCY_KEY)) {
+    static ProblemException adviceFor(String method, String path, boolean hasKey, ProblemException problem) {
+        // A redirection can turn a POST into a GET. Only a request that needs a key and has none names nothing.
+        boolean mayPay = hasKey
+                || !(List.of("GET", "HEAD", "OPTIONS").contains(method) || problem.is(Problem.BAD_IDEMPOTENCY_KEY));
+        if (!mayPay || NEVER_SENDS.matcher(path).matches() || !problem.retry().saysUnpaid() || problem.isProven()) {
             return problem;
         }
         return problem.is(Problem.MISSING_SIGNER) || problem.is(Problem.NO_ROUTE)

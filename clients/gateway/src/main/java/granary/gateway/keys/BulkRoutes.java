@@ -21,9 +21,9 @@ public record BulkRoutes(RequestNames names, PaymentKey bulk) {
         if (routes.isEmpty()) {
             return List.of();
         }
-        Stream<String> each = routes.size() > Claim.MAX_KEYS - 2
+        Stream<String> each = 2 * routes.size() > Claim.MAX_KEYS - 2
                 ? Stream.of(TOO_MANY)
-                : routes.stream().map(route -> nameOf(route.from(), route.to()));
+                : routes.stream().flatMap(route -> Stream.of(nameOf(route.from(), route.to()), nameOf(route)));
         return Stream.concat(Stream.of(SOME), each)
                 .map(name -> names.route(bulk, name))
                 .toList();
@@ -37,11 +37,20 @@ public record BulkRoutes(RequestNames names, PaymentKey bulk) {
         return !from.equals(to) && (has(view, nameOf(from, to)) || has(view, TOO_MANY));
     }
 
+    /** Whether the bulk may have begun with other accounts between these assets. */
+    public boolean mayHaveTakenAnother(KeyView view, Route route) {
+        return tookAny(view) && !has(view, nameOf(route));
+    }
+
     private boolean has(KeyView view, String name) {
         return view.find(names.route(bulk, name)).isPresent();
     }
 
     private static String nameOf(AssetId from, AssetId to) {
         return from + " " + to;
+    }
+
+    private static String nameOf(Route route) {
+        return route.in() + " " + route.out();
     }
 }

@@ -61,6 +61,16 @@ public final class PaymentRouter {
         return found;
     }
 
+    /** Returns the route between these assets, without checking it. */
+    public Optional<Route> between(AssetId from, AssetId to) {
+        return routes.between(from, to);
+    }
+
+    /** Whether the route could carry the payment if it had no other to carry. */
+    public boolean fitsAlone(Transfer payment, Route route) {
+        return payment.amount() <= proofBundle.account(route.out()).balance();
+    }
+
     /** Takes the first step of {@link #admit}, which does not depend on the route's balance. */
     public Optional<Route> find(Transfer payment, AssetId from, AssetId to) {
         Optional<Route> found = routes.between(from, to);

@@ -141,8 +141,10 @@ public final class RouteGateway {
                 throw unavailable(detail);
             }
             String declines = "the route's gateway at " + url + " declines: " + detail;
-            // Only 422 is about the payments. Any other status is about this folder's token or address for the owner.
-            throw response.statusCode() == 422
+            // Only a lasting 422 is about the payments. Any other status is about this folder's token or address for
+            // the owner.
+            throw (response.statusCode() == 422
+                            && response.headers().firstValue("Retry-After").isEmpty())
                     ? new TradeException(Reason.NO_ROUTE, declines)
                     : TradeException.lacking(Reason.NO_ROUTE, declines);
         } catch (JacksonException _) {

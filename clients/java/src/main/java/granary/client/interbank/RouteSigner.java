@@ -55,7 +55,7 @@ public final class RouteSigner {
         }
         // A signature that could be kept for later would outlive the check below, and the caller's access token.
         if (body.id().opensMillis(proofBundle.genesis().timing()) > nowMillis) {
-            throw declined("the payment's window has not opened yet");
+            throw TradeException.lacking(Reason.NO_ROUTE, "the payment's window has not opened yet");
         }
         // An account that does not exist yet could be opened under the route's keys, so the look-up throws for that.
         Keyring payersKeys = proofBundle.account(payment.from()).keys();
@@ -70,7 +70,8 @@ public final class RouteSigner {
                 .filter(body.signers()::contains)
                 .flatMap(wanted -> wallet.signer(route.out(), wanted).stream())
                 .findFirst()
-                .orElseThrow(() -> declined("this gateway does not sign for " + route + " with that key")));
+                .orElseThrow(() -> TradeException.lacking(
+                        Reason.NO_ROUTE, "this gateway does not sign for " + route + " with that key")));
         admitted.add(body);
     }
 
