@@ -346,6 +346,112 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B1162](B1162-repeated-plan-claims-a-proof.md) | A plan that repeated a forced one was called proven | fixed |
 | [B1163](B1163-new-member-cannot-offer-a-node.md) | A new member was told that it was none | fixed |
 | [B1164](B1164-enacted-charter-called-stale.md) | `charter submit` called a charter refused that it had just enacted | fixed |
+| [B1260](B1260-gateway-on-a-secret.md) | A gateway refused a read-only secret as its folder | fixed |
+| [B1261](B1261-statements-without-text-in-aqbanking.md) | AqBanking imported entries without their text | fixed |
+| [B1262](B1262-csv-messages-without-a-cause.md) | Some CSV files were refused without their cause | fixed |
+| [B1295](B1295-a-busy-liar-ends-no-round.md) | One busy liar kept a request from ever being repeated | fixed |
+| [B1296](B1296-a-batch-overtook-a-held-one.md) | At half pace a batch overtook the full one before it | fixed |
+| [B1297](B1297-a-recovery-that-no-member-would-sign.md) | A chaos run drafted a recovery that no member would sign | fixed |
+| [B1298](B1298-a-newcomer-that-asks-like-a-voter.md) | Orderers blamed an honest newcomer | fixed |
+| [B1299](B1299-an-amendment-that-came-too-soon.md) | A chaos run waited for an amendment that every node had refused | fixed |
+| [B1300](B1300-a-liars-second-proposal.md) | A checker held a liar's proposal against the seat's honest owner | fixed |
+| [B2001](B2001-a-view-that-no-vote-can-have.md) | One unsigned message from one orderer made every executor exit | fixed |
+| [B2002](B2002-an-opening-block-without-its-finalization.md) | One lying executor halted the ledger at a change of epoch | fixed |
+| [B2003](B2003-offered-route-pays-from-own-account.md) | An offered route paid out of the paying bank's own account | fixed |
+| [B2004](B2004-assembler-swaps-an-issuer.md) | The ceremony's assembler could take a member's deposit | fixed |
+| [B2005](B2005-send-token-stops-all-payments.md) | A token that may only send stopped all of a gateway's payments | fixed |
+| [B2006](B2006-lapsed-bulk-stops-all-payments.md) | A bulk whose `not_after` passed stopped all of a gateway's payments | fixed |
+| [B2007](B2007-a-charter-that-nothing-could-overtake.md) | A charter with the greatest deadline blocked every later one | fixed |
+| [B2008](B2008-draft-under-a-bystanders-origin.md) | A drafter could cancel the signer's other payment, by the draft's origin | fixed |
+| [B2009](B2009-proof-of-absence-shows-a-neighbour.md) | A token for one account read other customers' holds | fixed |
+| [B2010](B2010-revoke-on-a-fast-clock.md) | `token revoke` on a fast clock returned while a replica still signed | fixed |
+| [B2011](B2011-ibans-filled-the-gateways-heap.md) | With a large `ibans.csv`, look-ups made the gateway run out of memory | fixed |
+| [B2012](B2012-a-pending-charter-hidden-from-status.md) | One member could hide a pending charter from `status` | fixed |
+| [B2013](B2013-no-warning-in-a-recovery.md) | `recovery read` did not warn of a stranger's key in the signer's name | fixed |
+| [B2014](B2014-route-balance-and-metrics-leak.md) | A limited token found a route's balance, and a revoked one read `/metrics` | fixed |
+| [B2030](B2030-typescript-believed-any-receipt-for-a-key.md) | A proxy could give TypeScript a false final answer for a key | fixed |
+| [B2031](B2031-half-read-cache-of-a-rehearsal.md) | A rehearsal's half-read key cache made an unpaid bulk look settled | fixed |
+| [B2032](B2032-half-paid-bulk-called-corrected.md) | A partly paid bulk was answered `corrected` | fixed |
+| [B2033](B2033-slow-clock-calls-a-paid-key-a-mistake.md) | A replica with a slow clock answered a settled key with `corrected` | fixed |
+| [B2034](B2034-pays-after-corrected.md) | A gateway paid after its sibling had said `corrected` | fixed |
+| [B2035](B2035-exit-2-for-what-was-paid.md) | Exit code 2, "no try has sent anything", for what was paid | fixed |
+| [B2036](B2036-a-jvm-that-cannot-start.md) | Exit code 1 for a settled payment whose JVM could not start | fixed |
+| [B2037](B2037-two-tries-of-one-id.md) | Two tries of one id left the folder saying `refused:conflict` for a hold that it had placed | fixed |
+| [B2038](B2038-renewing-a-paid-id.md) | `trade renew` renewed a draft whose id had paid | fixed |
+| [B2039](B2039-a-paid-payment-got-ed05.md) | A routed payment that another file had just paid was reported as failed | fixed |
+| [B2040](B2040-reads-missed-saved-payments.md) | Reads missed saved payments | fixed |
+| [B2041](B2041-retried-bulk-refused-as-no-route.md) | A retried bulk's transfers were refused though their route had the money | fixed |
+| [B2042](B2042-one-owner-declines-for-all.md) | One bank's refusal ended a bulk's transfers into every other bank | fixed |
+| [B2043](B2043-a-replicas-lack-is-final.md) | A replica that lacked a key or a route refused for good what its sibling would pay | fixed |
+| [B2044](B2044-counts-of-another-height.md) | A run's counts were not those of the height that they named | fixed |
+| [B2045](B2045-openings-with-own-ids.md) | Openings with their own ids got `already-exists` through two replicas | fixed |
+| [B2046](B2046-typescript-cancelled-and-dot-keys.md) | TypeScript never answered for a cancelled key, and took the key `..` for unused | fixed |
+| [B2047](B2047-stalled-signer-outlasts-timeout.md) | A stalled signer held keyed calls past their timeouts, and they then paid | fixed |
+| [B2048](B2048-java-calls-that-never-end.md) | Java calls never ended after a rejected task, or on a closed runtime | fixed |
+| [B2049](B2049-large-request-at-a-busy-gateway.md) | A request of nearly 8,192 bytes got `unanswered` at a busy gateway | fixed |
+| [B2050](B2050-ready-without-storage.md) | `/ready` was 200 while nothing could be paid, and a stream fell silent | fixed |
+| [B2060](B2060-a-query-deleted-the-damaged-copy.md) | A database that was set aside was deleted within seconds, with gigabytes free | fixed |
+| [B2061](B2061-an-unopenable-file-was-replaced.md) | A sound file that could not be opened was replaced by an empty one | fixed |
+| [B2062](B2062-ready-with-a-damaged-pack.md) | A holder said `ready` with an empty pack | fixed |
+| [B2063](B2063-a-replay-met-lost-results.md) | An executor that lost a file during a replay exited, and again at every start | fixed |
+| [B2064](B2064-copy-shares-its-originals-ports.md) | A payment in a stopped local ledger ran on its copy | fixed |
+| [B2065](B2065-copy-shares-moved-data.md) | A copy of a local ledger wrote into the original's databases | fixed |
+| [B2066](B2066-a-sector-that-cannot-be-read.md) | A sector that could not be read was never mended | fixed |
+| [B2067](B2067-sound-key-cache-deleted.md) | A sound key cache was deleted | fixed |
+| [B2068](B2068-inspect-read-the-wrong-data.md) | `inspect` found no damage in the wrong folder, or in another seat's pack | fixed |
+| [B2069](B2069-an-executors-loss-raised-no-alert.md) | An executor's lost or old disk raised no alert | fixed |
+| [B2070](B2070-down-in-a-renamed-folder.md) | `down` stopped nothing if the folder had been renamed | fixed |
+| [B2071](B2071-complete-was-never-taken-back.md) | A leaver was called retired while its successors lacked a volume | fixed |
+| [B2072](B2072-lost-key-files-were-not-rebuilt.md) | Key files that all executors had lost were not rebuilt | fixed |
+| [B2073](B2073-ready-on-the-losing-branch.md) | During a fork, a holder said `ready` without pieces that it had signed for | fixed |
+| [B2090](B2090-next-months-file-was-called-settled.md) | Next month's pain.001 got last month's ACSC, and was not paid | fixed |
+| [B2091](B2091-a-removed-row-was-paid.md) | A row that an edit had removed was paid when the old file was retried | fixed |
+| [B2092](B2092-amounts-with-two-readings.md) | CSV amounts were misread, and a row above the header was skipped | fixed |
+| [B2093](B2093-a-quote-swallowed-rows.md) | A quote in a memo swallowed the next rows | fixed |
+| [B2094](B2094-a-giro-number-debited-a-stranger.md) | A debtor's giro number debited a stranger's account | fixed |
+| [B2095](B2095-follow-left-a-hole.md) | `follow` left a hole for good, and said that it lacked nothing | fixed |
+| [B2096](B2096-payments-of-0.2.0-were-made-again.md) | Two kinds of payment of 0.2.0 were made again after the upgrade | fixed |
+| [B2097](B2097-a-rounded-account-paid-a-neighbour.md) | A spreadsheet's rounding of an account paid its neighbour | fixed |
+| [B2098](B2098-a-sorted-file-was-another.md) | A settled pain.001 was rejected if it was sorted anew, or had a new PmtInfId | fixed |
+| [B2099](B2099-a-check-said-rjct.md) | `pay --check` reported RJCT, and the same file then paid | fixed |
+| [B2100](B2100-paid-an-hour-early.md) | A timed payment was made early when summer time ended | fixed |
+| [B2101](B2101-exit-0-without-the-output.md) | Exit code 0 with an old or cut report | fixed |
+| [B2102](B2102-json-without-its-object.md) | `--json` printed nothing for a usage error, and the JVM's warnings went ahead of it | fixed |
+| [B2103](B2103-follow-exited-in-a-restore.md) | `follow` exited during a `pg_restore` | fixed |
+| [B2104](B2104-a-report-changed-a-padded-id.md) | A pain.002 changed an id that had spaces at its end | fixed |
+| [B2105](B2105-import-after-a-local-upgrade.md) | After a local upgrade, 44 of 45 members could never import accounts | fixed |
+| [B2106](B2106-generated-clients.md) | Clients that were generated from `openapi.json` misread numbers, or did not compile | fixed |
+| [B2120](B2120-lost-blocks-below-a-gap.md) | Recovering from a fork made every orderer exit | fixed |
+| [B2121](B2121-holds-of-a-removed-member.md) | No command or gateway could release a hold of a removed member | fixed |
+| [B2122](B2122-a-gateway-after-a-rotation.md) | An installed gateway never started after its member's key was rotated | fixed |
+| [B2123](B2123-a-settled-draft-after-a-removal.md) | A settled draft could not be read once a member that signed it was removed | fixed |
+| [B2124](B2124-a-small-heap-went-unsaid.md) | An executor entered an epoch with too small a heap, and nothing said so | fixed |
+| [B2125](B2125-clients-asked-no-orderer.md) | A client that reached only orderers never found moved nodes | fixed |
+| [B2126](B2126-an-overtaken-newcomer-could-not-start.md) | A newcomer could not start again after its charter was overtaken | fixed |
+| [B2127](B2127-a-second-charter-displaced-signatures.md) | Nodes forgot a member's signatures when it submitted another amendment | fixed |
+| [B2128](B2128-a-stale-folder-denied-a-member.md) | A folder that had not seen an admission denied that member for ever | fixed |
+| [B2150](B2150-warm-up-with-four-seconds-to-spare.md) | `TrialIT` failed by chance, since a shared warm-up had four seconds to spare | fixed |
+| [B2151](B2151-a-charter-refused-for-coming-early.md) | Newcomers waited for ever for a charter that no node had taken | fixed |
+| [B2152](B2152-an-honest-newcomer-was-blamed.md) | Orderers blamed an honest newcomer | fixed |
+| [B2153](B2153-a-simulated-charter-refused-as-unsafe.md) | A chaos run failed on its own amendment, which was refused as `unsafe-layer` | fixed |
+| [B2154](B2154-orderers-exited-at-a-fork.md) | Orderers exited when they saw a fork | fixed |
+| [B2200](B2200-a-forgotten-stop.md) | A recovery that was not forced lost a saved transfer | fixed |
+| [B2201](B2201-a-newcomer-that-stopped-all-storage.md) | One empty message from a newcomer made every storage node exit | fixed |
+| [B2202](B2202-signing-overwrote-a-draft.md) | `trade sign` wrote an old draft over a newer one | fixed |
+| [B2203](B2203-half-a-character.md) | `KeyedPayer` called an unpaid key paid | fixed |
+| [B2204](B2204-a-short-receipt-called-forged.md) | `verify` gave a genuine short receipt a forgery's exit code | fixed |
+| [B2205](B2205-a-late-upgrade-rejected-a-paid-file.md) | A second folder's upgrade turned a paid file's ACSC into RJCT | fixed |
+| [B2206](B2206-opening-blocks-on-far-parents.md) | A lying leader kept orderers from ever pruning their pending blocks | fixed |
+| [B2207](B2207-a-passing-error-erased-attestations.md) | Reads that failed for a few seconds erased sound attestations | fixed |
+| [B2208](B2208-one-key-signed-two-plans.md) | One key signed two plans for one stop | fixed |
+| [B2209](B2209-locales.md) | One locale category that is not installed made commands refuse arguments beyond ASCII | fixed |
+| [B2210](B2210-restored-folder-after-a-reboot.md) | A node's restored folder goes unnoticed after a reboot | open |
+| [B2211](B2211-a-second-loss-raised-no-alert.md) | A node's second loss raised no alert | fixed |
+| [B2212](B2212-rekey-ignored-the-stored-secret.md) | `charter rekey` asked for a `payments.secret` that was there | fixed |
+| [B2213](B2213-follow-kept-a-copys-entries.md) | `follow` kept the entries of a copy of the ledger | fixed |
+| [B2214](B2214-routed-bulk-of-many-payers.md) | A routed bulk from thousands of payers never paid, and blocked its route | fixed |
+| [B2215](B2215-a-refused-payment-used-up-a-route.md) | One debtor's unfunded payment had another's rejected as ED05 | fixed |
+| [B2216](B2216-feeds-ended-in-a-halt.md) | Feeds ended in a halt | fixed |
 
 ## What the fixes cost together
 
