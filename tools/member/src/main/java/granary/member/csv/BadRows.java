@@ -2,6 +2,7 @@ package granary.member.csv;
 
 import granary.runtime.SetupException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -11,7 +12,7 @@ public final class BadRows implements RowErrors {
 
     private final Path file;
     private final SortedMap<Long, String> earliest = new TreeMap<>();
-    private long count;
+    private final BitSet lines = new BitSet();
 
     public BadRows(Path file) {
         this.file = file;
@@ -19,7 +20,7 @@ public final class BadRows implements RowErrors {
 
     @Override
     public void add(long line, String problem) {
-        count++;
+        lines.set(Math.toIntExact(line));
         earliest.put(line, problem);
         if (earliest.size() > MOST_SHOWN) {
             earliest.pollLastEntry();
@@ -27,6 +28,7 @@ public final class BadRows implements RowErrors {
     }
 
     public void refuseIfAny() {
+        int count = lines.cardinality();
         if (count > 0) {
             var words = new StringBuilder(
                     "%s has %,d bad row%s, so nothing was done:".formatted(file, count, count == 1 ? "" : "s"));
