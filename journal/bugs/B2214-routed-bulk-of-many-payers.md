@@ -23,3 +23,5 @@ Each lot takes a block and a read of the open payers. The first is signed twice.
 ## Tests
 
 `InterbankIT.aBulkOfManyPayersIsSentInLotsAsItsRoutesOwnerSigns` failed without the fix.
+
+That test has 257 payers. The case of 6,000 was not run to its end: on shared cores it got 202 after 1,085 signatures, with no `over-quota`. A `pain.001` is not sent in lots.
