@@ -1,4 +1,4 @@
-# B2091: a row that an edit had removed was paid when the old file was retried (fixed)
+# B2091: a row that an edit had removed was paid when the old file was retried (fixed in part)
 
 Found by independent testing of the back office and its connectors, by a model.
 
@@ -12,10 +12,11 @@ Any file but the last version's was taken for a new edit. An edit that only remo
 
 ## Fix
 
-A file that an earlier version had never opens another. It still gets its answer if it has nothing left to pay, and otherwise stops. Every edit opens a version.
+A file that an earlier version had never pays again. It still gets its answer if it has nothing left to pay, and otherwise stops. Every edit opens a version.
 An option to go back was rejected: a scheduler's command would soon have it. The versions that 936464d3 recorded have their digests, so the rule covers them.
 
-A run knows only the files that opened a version of it. One that was killed before that, or that only 0.2.0 had, still counts as an edit, as does any new file with the removed row in it.
+**Still open:** a run knows only the files that opened a version of it. One that was killed before that, that failed its check, as for lack of funds, or that only 0.2.0 had, still counts as an edit.
+Noting a file that fails its check would cover that case, but P43 promises that it sends nothing, so that was not built. `RacingRuns.aFileThatWasEditedBeforeItHadWrittenAnythingPaysNothingWhenItIsRetried` shows it.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Each cell was judged alone. A second reading counted only if it could have been 
 
 ## Fix
 
-- `DecimalColumn` judges a column together. `1.250` is refused beside a decimal comma or grouping points. It is also refused beside a bare `980`, unless a number such as `0.5` or `5000` shows that points do not group.
+- `DecimalColumn` judges a column together. `1.250` is refused beside a decimal comma or grouping points. It is also refused beside a bare `980`, unless a number such as `0.5` or `50000` shows that points do not group. The first fix trusted `5000` too, but Spanish formats group only from five digits.
 - `OtherReadings` refuses a comma that splits anything shaped like an amount, whatever the asset's scale and the spaces.
 - A line above the header that has the shape of a row, under any separator, is refused.
 

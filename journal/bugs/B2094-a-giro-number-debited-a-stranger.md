@@ -12,7 +12,7 @@ Only a creditor's scheme and issuer were looked at.
 
 ## Fix
 
-One method now reads both parties' numbers, and a foreign debtor gets `AC02`. The file's digest and the keys of 0.2.0 still write every debtor's number as the ledger's, or a file that had been paid would have become another.
+One method now reads both parties' numbers, and a foreign debtor gets `AC02`. The file's digest and the keys of 0.2.0 still write every debtor's number as the ledger's, or a file that had been paid would have become another. Repeats are looked for under that number too: the first fix gave `AC02` to a payment that had been made.
 
 ## Cost
 

@@ -17,7 +17,7 @@ That alone would miss a gap in the middle, so a follower at the tip also counts 
 
 ## Cost
 
-Each connection reads the member's part of the primary key once. The role needs `SELECT` on `granary_entries`, so the two roles in `FollowIT` are now granted it. All that lies after a gap is fetched again.
+Each connection reads the member's part of the primary key once. The role needs `SELECT` on `granary_entries`, and is told so. All that lies after a gap is fetched again.
 
 ## Tests
 

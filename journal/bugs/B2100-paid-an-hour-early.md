@@ -20,4 +20,4 @@ A payment that is dated this very second waits for a block.
 
 ## Tests
 
-`Pain001Test.aTimeWithAZoneIsAnInstant`. It uses the new class, so it was not run without the fix.
+`Pain001Test.aTimeWithAZoneIsAnInstant`, which failed with local times compared.

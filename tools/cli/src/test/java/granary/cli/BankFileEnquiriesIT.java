@@ -190,6 +190,12 @@ class BankFileEnquiriesIT extends GatewayFixture {
             assertThat(pay(file.replace(number, number + foreign)).statuses()).isEqualTo("RJCT RJCT AC02");
         }
         assertThat(gateway.balance(payee)).isEqualTo("0.00");
+
+        String plain = paying("plain", payer, List.of(new Payment("A", payee, "1")));
+        pay(plain);
+        assertThat(pay(plain.replace("plain", "issued").replace(number, number + "<Issr>Us</Issr>"))
+                        .statuses())
+                .isEqualTo("RJCT RJCT AM05");
     }
 
     @Test

@@ -249,9 +249,11 @@ class FollowIT extends GatewayFixture {
             UPDATE granary_entries SET amount = 666;
             CREATE ROLE mender LOGIN;
             GRANT SELECT, INSERT, UPDATE ON granary_feeds TO mender;
-            GRANT SELECT, INSERT ON granary_entries TO mender
+            GRANT INSERT ON granary_entries TO mender
             """);
         String asMender = catchUp.replace("user=granary", "user=mender");
+        terminal.run("%s", asMender).wasBadInput("SELECT and INSERT on granary_entries");
+        postgres.query("partial", "GRANT SELECT ON granary_entries TO mender");
         terminal.run("%s", asMender).wasBadInput("SELECT and DELETE on granary_entries");
         postgres.query("partial", "GRANT SELECT, DELETE ON granary_entries TO mender");
         terminal.run("%s", asMender).done();

@@ -18,6 +18,7 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -136,6 +137,30 @@ abstract class RacingRuns {
         assertThat(pay(first.of(rows, name, false)).settled()).isEqualTo(1);
         assertThat(first.status("dropped").rows()).isEqualTo(1);
         assertThat(gains(232, 233)).containsExactly(0L, 5L);
+    }
+
+    @Test
+    void aRefusedRowCanBeRemovedThoughThatLeavesAnEarlierFile() {
+        List<Payment> rows = List.of(row(234, 235, 5), row(234, 236, 5));
+        Optional<String> name = Optional.of("back");
+        pay(named(first, "back", rows.getFirst()));
+        pay(first.of(rows, name, false), () -> granary.run("account freeze 236").done());
+        granary.run("account thaw 236").done();
+        pay(named(first, "back", rows.getFirst()));
+
+        assertThatThrownBy(() -> pay(first.of(rows, name, true)))
+                .hasMessageContaining("an edit has replaced this file");
+    }
+
+    @Test
+    @KnownBug(value = "B2091", failsWith = "the removed row's payee")
+    void aFileThatWasEditedBeforeItHadWrittenAnythingPaysNothingWhenItIsRetried() {
+        FileRun stopped = named(first, "unseen", row(237, 238, 5), row(237, 239, 5));
+        stopped.look();
+        pay(named(first, "unseen", row(237, 238, 5)));
+        finishes(stopped);
+
+        assertThat(gains(239)).as("the removed row's payee").containsExactly(0L);
     }
 
     @Test

@@ -29,10 +29,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Pays ISO 20022 {@code pain.001} files for one sender, each payment at most once. Its methods block, and throw a
@@ -63,11 +61,7 @@ public record FilePayer(
         }
         return switch (standing) {
             case Refused(Rejection rejection, long height) -> StatusReport.rejecting(file, rejection, height);
-            case Open open ->
-                Stream.generate(() -> decide(file, open, counted))
-                        .flatMap(Optional::stream)
-                        .findFirst()
-                        .orElseThrow();
+            case Open open -> decide(file, open, counted);
             case Unused _ ->
                 StatusReport.of(file, Collections.nCopies(file.transfers().size(), new PaymentStatus.Pending()), 0);
         };
@@ -150,9 +144,9 @@ public record FilePayer(
 
     /**
      * A rejection that uses no guard would call a payment unpaid that another gateway has just reported as paid. So the
-     * view must be as late as this request. Returns nothing if payments have waited for their route, and can be decided now.
+     * view must be as late as this request.
      */
-    private Optional<StatusReport> decide(PaymentInitiation file, Open open, Set<CreditTransfer> counted) {
+    private StatusReport decide(PaymentInitiation file, Open open, Set<CreditTransfer> counted) {
         List<Optional<KeyUse>> uses = recorded(log.keys().view(timeLeft), open, file);
         List<Integer> undecided = IntStream.range(0, uses.size())
                 .filter(position -> uses.get(position).isEmpty())
@@ -164,7 +158,6 @@ public record FilePayer(
         List<PaymentKey> keys = undecided.stream()
                 .map(position -> log.names().item(open.key(), open.positions().get(position)))
                 .toList();
-        var someWait = new AtomicBoolean();
         var pending = new ArrayList<PaymentStatus>(Collections.nCopies(uses.size(), new PaymentStatus.Pending()));
         List<KeyAnswer> answers = log.keys().use(keys, timeLeft, attempt -> {
             List<CreditTransfer> payments = attempt.open().stream()
@@ -178,9 +171,6 @@ public record FilePayer(
                                 ? foreseen(left, payments.get(place))
                                 : new PaymentStatus.Pending());
             }
-            if (plan.steps().stream().anyMatch(PaymentPlan.Wait.class::isInstance)) {
-                someWait.set(true);
-            }
             plan.spend(counted);
             mandate.requireInForce();
             return plan.sign(attempt);
@@ -191,9 +181,7 @@ public record FilePayer(
                 own.filter(_ -> !use.note()).ifPresent(sent -> mandate.answered(sent.answer()));
             }
         }
-        return someWait.get() && timeLeft.get().isPositive()
-                ? Optional.empty()
-                : Optional.of(report(file, uses, pending, 0));
+        return report(file, uses, pending, 0);
     }
 
     /** What an old journal has as unpaid, another copy of it may have paid. */

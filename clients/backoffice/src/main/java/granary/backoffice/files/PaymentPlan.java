@@ -148,7 +148,8 @@ final class PaymentPlan {
             switch (steps.get(place)) {
                 case Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) ->
                     notes.add(attempt.note(index, fingerprint, guards, record.toNote()));
-                case Leave _, Wait _ -> attempt.leave(index);
+                case Leave _ -> attempt.leave(index);
+                case Wait _ -> attempt.defer(index);
                 case Pay pay -> {
                     signersOf.put(pay.payable.transfer().from(), pay.payable.signers());
                     transfers.add(body(pay, attempt, index));
@@ -185,7 +186,8 @@ final class PaymentPlan {
      */
     private Step stepFor(CreditTransfer asked) {
         TransferCheck.Result checked = check.check(asked);
-        List<PaymentKey> keys = names.guards(asked, payer.ibans());
+        CreditTransfer asOnceRead = asked.between(asked.debtor().withoutScheme(), asked.creditor());
+        List<PaymentKey> keys = names.guards(asOnceRead, payer.ibans());
         Guards guards = Guards.in(
                 view,
                 keys,
@@ -195,7 +197,8 @@ final class PaymentPlan {
                         .orElse(List.of()));
         if (guards.taken().isPresent()) {
             KeyUse taken = guards.taken().get();
-            Function<FileRecord.Ran, Likeness> likeness = paid -> checked.meant()
+            Function<FileRecord.Ran, Likeness> likeness = paid -> check.check(asOnceRead)
+                    .meant()
                     .map(transfer -> names.compare(transfer, asked, taken.fingerprint(), paid.timeMillis()))
                     .orElse(Likeness.UNCLEAR);
             FileRecord record = Guards.echo(taken, likeness);

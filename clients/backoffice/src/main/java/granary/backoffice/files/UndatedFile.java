@@ -9,7 +9,6 @@ import granary.client.keys.KeyView;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Optional;
 
 /** Earlier releases opened a file without its dates, which only its payments show. */
@@ -25,16 +24,15 @@ final class UndatedFile {
 
     /**
      * Whether the file that was opened under this key had other dates than this one. Those releases let a redated copy
-     * finish a file, so one payment with its block's date is enough.
+     * finish a file, so one payment with each date is enough.
      */
     static boolean hadOtherDates(KeyView view, FileLog log, PaymentKey key, PaymentInitiation file) {
-        var agreeing = new HashMap<List<String>, Boolean>();
+        var agreeing = new HashMap<String, Boolean>();
         for (int position = 0; position < file.transfers().size(); position++) {
             CreditTransfer asked = file.transfers().get(position);
             log.item(view, key, position)
                     .flatMap(use -> agrees(use, asked, log.names()))
-                    .ifPresent(agrees -> agreeing.merge(
-                            List.of(asked.labels().blockId(), asked.date().written()), agrees, Boolean::logicalOr));
+                    .ifPresent(agrees -> agreeing.merge(asked.date().written(), agrees, Boolean::logicalOr));
         }
         return agreeing.containsValue(false);
     }

@@ -79,7 +79,10 @@ public final class FileRun {
             requireOwnPairs(history, owedIn(tally), view);
         }
         // A retry of the file from before an edit cannot be told from a wish to undo the edit.
-        if (history.hasReplaced(rows.digest()) && !history.cancelled() && needsWriting(history, tally)) {
+        if (history.hasReplaced(rows.digest())
+                && !history.cancelled()
+                && tally.strays().isEmpty()
+                && (!tally.isFinal() || tally.inFlight())) {
             throw RunStoppedException.replaced(name);
         }
         return new Look(history, tally);
@@ -115,7 +118,10 @@ public final class FileRun {
 
     /** An edit is recorded even if it leaves nothing to pay, since it may have removed a refused row. */
     private boolean needsWriting(RunHistory history, RunTally tally) {
-        boolean isNewEdit = history.last().isPresent() && !history.cancelled() && !history.hasHad(rows.digest());
+        boolean isNewEdit = history.last().isPresent()
+                && !history.cancelled()
+                && (!history.hasHad(rows.digest())
+                        || (history.hasReplaced(rows.digest()) && tally.settled() == rows.size()));
         return tally.strays().isEmpty() && (!tally.isFinal() || tally.inFlight() || isNewEdit);
     }
 

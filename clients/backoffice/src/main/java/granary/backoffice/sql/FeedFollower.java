@@ -81,7 +81,10 @@ public final class FeedFollower {
             if (SqlFailures.passes(e) || (mayBeRestoring && SqlFailures.passesInARestore(e))) {
                 throw new OutageException("the database is out of reach: " + SqlFailures.inWords(e), e);
             }
-            throw new SetupException("cannot use the database: " + SqlFailures.inWords(e), e);
+            String advice = FeedTables.NOT_PERMITTED.equals(e.getSQLState())
+                    ? ". The role needs SELECT, INSERT and UPDATE on granary_feeds, and SELECT and INSERT on granary_entries"
+                    : "";
+            throw new SetupException("cannot use the database: " + SqlFailures.inWords(e) + advice, e);
         } catch (CompletionException e) {
             if (e.getCause() instanceof TimeoutException || e.getCause() instanceof TradeException) {
                 throw new OutageException("no executor with an index of those entries answered in time", e);

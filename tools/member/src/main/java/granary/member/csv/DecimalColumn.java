@@ -38,7 +38,8 @@ final class DecimalColumn {
         } else if (SMALL_WHOLE.matcher(cell.text).matches()) {
             smallWhole = smallWhole.or(() -> Optional.of(cell));
         } else {
-            showsThatPointsDoNotGroup |= cell.text.contains(".") || cell.text.length() > 3;
+            // Spanish groups only from five digits.
+            showsThatPointsDoNotGroup |= cell.text.contains(".") || cell.text.length() > 4;
         }
     }
 

@@ -16,9 +16,9 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
     private static final Pattern SPACES = Pattern.compile("\\h+");
     private static final Pattern NUMBER = Pattern.compile("[-+']?[0-9][0-9.'\u2019\\h]*");
 
-    /** Thousands, also in the Indian way and with a sign or a currency after them, or else cents after a comma. */
+    /** Thousands, also in the Indian way and with a sign or a unit after them, or else cents after a comma. */
     private static final Pattern USUAL_AMOUNT = Pattern.compile(
-            "([1-9][0-9]{0,2}(,[0-9]{2,3}){0,9},[0-9]{3}(\\.[-0-9]*)?|([0-9'\u2019]+|[0-9]{1,3}(\\.[0-9]{3}){1,9}),([0-9]{1,2}|-))"
+            "([1-9][0-9]{0,2}(,[0-9]{2,3}){0,9},[0-9]{3}(\\.[-0-9]*)?(\\p{L}+\\.?)?|([0-9'\u2019]+|[0-9]{1,3}(\\.[0-9]{3}){1,9}),([0-9]{1,2}|-))"
                     + "(-|\\p{Sc}|[A-Z]{3})?");
 
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");

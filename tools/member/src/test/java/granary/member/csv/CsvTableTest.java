@@ -46,6 +46,7 @@ class CsvTableTest {
                 "to,amount,reference\n7,1 ,\u00a0250.00\n",
                 "to,amount,reference\n7,1,250.0000\n",
                 "to,amount,reference\n7,1,250.00 USD\n",
+                "to,amount,reference\n7,1,250.00 bu\n",
                 "to,amount,reference\n7,12,5000\n",
                 "to,amount,reference\n7,1.250,-\n",
                 "to,amount,reference,memo\n7,1,25,000.00\n",
@@ -74,13 +75,13 @@ class CsvTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\"2.480,5\"", "1.250.000", "\"0,5\"", "980", "\"0,5\"\n9,0.5"})
+    @ValueSource(strings = {"\"2.480,5\"", "1.250.000", "\"0,5\"", "980", "980\n9,5000", "\"0,5\"\n9,0.5"})
     void aPointIsNotTakenForDecimalIfItsColumnMayGroupByPoints(String other) throws IOException {
         assertThat(read("to,amount\n7,1.250\n8," + other).getLast()).contains("line 2: 1.250 is 1250", "line 3");
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"980.000", "980\n9,0.5", "980\n9,5000", "\"1,250.5\""})
+    @ValueSource(strings = {"980.000", "980\n9,0.5", "980\n9,50000", "\"1,250.5\""})
     void aPointIsDecimalIfItsColumnAgrees(String other) throws IOException {
         assertThat(read("to,amount\n7,1.250\n8," + other)).contains("7 1.250 ").noneMatch(row -> row.contains("line"));
     }
