@@ -12,7 +12,10 @@ After `up --data DISK`, a copy made with `cp -a` ran without a warning. The orig
 
 ## Fix
 
-A new copy is refused while any node's data, as its `node.toml` gives it, lies outside the folder. The message says how to bring the data along. A renamed folder keeps its inode, and is no copy.
+A folder at a new path is refused while any node's data, as its `node.toml` gives it, lies outside the folder. The message says how to bring the data along. It counts as renamed only if it has its inode, and nothing is at the old path.
+
+At first the inode alone decided. Independent testing of the fix, by a model, found that this refused a backup that was restored in place, and let a clone of the file system through.
+Whatever is put at the old path is taken for a restore, and gets the data.
 
 We did not record an owner beside the moved data. Data that was moved earlier has none, so the first copy to run would have become its owner.
 

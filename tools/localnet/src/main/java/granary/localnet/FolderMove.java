@@ -46,12 +46,12 @@ record FolderMove(NetworkFolder folder) {
         List<PidFile> pidFiles = folder.homes().stream().map(NodeHome::pidFile).toList();
         if (pidFiles.isEmpty()
                 || pidFiles.stream()
-                        .anyMatch(file -> file.wasStartedHere().orElse(false)
-                                || file.process().isPresent())) {
+                        .anyMatch(
+                                file -> file.wasStartedHere() || file.process().isPresent())) {
             return false;
         }
         return isNewCopy()
-                || pidFiles.stream().anyMatch(file -> file.wasStartedHere().isPresent());
+                || pidFiles.stream().anyMatch(file -> file.startedIn().isPresent());
     }
 
     /** Returns the network's ports, which are new ones if it is displaced, or if any is taken. Hold the folder's lock. */
@@ -92,10 +92,7 @@ record FolderMove(NetworkFolder folder) {
 
     /** A copy keeps the links to data that was moved out of the folder, and so would write into the original's. */
     private void requireOwnData() throws IOException {
-        // A change of mode or owner makes a new name, but keeps the inode.
-        boolean isCopy =
-                Files.exists(nameFile()) ? !Files.readString(nameFile()).startsWith(inode() + " ") : isDisplaced();
-        if (!isCopy) {
+        if (!isDisplaced() || wasRenamed()) {
             return;
         }
         for (NodeHome home : folder.homes()) {
@@ -106,6 +103,15 @@ record FolderMove(NetworkFolder folder) {
                                 .formatted(folder.dir(), data.toRealPath()));
             }
         }
+    }
+
+    /** A change of mode or owner makes a new name, but keeps the inode. So does a clone of the file system, whose original stays. */
+    private boolean wasRenamed() throws IOException {
+        return Files.exists(nameFile())
+                && Files.readString(nameFile()).startsWith(inode() + " ")
+                && folder.homes().stream()
+                        .flatMap(home -> home.pidFile().startedIn().stream())
+                        .noneMatch(Files::exists);
     }
 
     private PortRange moveToFreePorts(SignedGenesis signed, LocalRoster roster) throws IOException {

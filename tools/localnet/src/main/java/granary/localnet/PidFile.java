@@ -3,6 +3,7 @@ package granary.localnet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -56,13 +57,20 @@ record PidFile(Path file) {
                 .isPresent();
     }
 
-    /** Whether the last process was started at the path that the folder has now. It is empty if none is recorded. */
-    Optional<Boolean> wasStartedHere() {
+    /** Returns the path that the folder had when its last process was started. */
+    Optional<Path> startedIn() {
         try {
-            String here = folder().toString();
-            return Files.readAllLines(file).stream().skip(PATH).findFirst().map(here::equals);
-        } catch (IOException neverStarted) {
+            return Files.readAllLines(file).stream().skip(PATH).findFirst().map(Path::of);
+        } catch (IOException | InvalidPathException neverStarted) {
             return Optional.empty();
+        }
+    }
+
+    boolean wasStartedHere() {
+        try {
+            return startedIn().equals(Optional.of(folder()));
+        } catch (IOException gone) {
+            return false;
         }
     }
 

@@ -174,6 +174,19 @@ class LocalNetworkTest {
         assertThat(portsOf(LocalNetwork.openToResume(renamed, _ -> {}))).hasSize(12);
     }
 
+    @Test
+    void movedDataStaysWithThePathAtWhichABackupIsRestored() throws IOException {
+        Path original = networkThatHasRun();
+        try (LocalNetwork network = LocalNetwork.open(original)) {
+            network.moveData(dir.resolve("disk"));
+        }
+        Path setAside = Files.move(original, dir.resolve("set-aside"));
+
+        assertThat(portsOf(LocalNetwork.openToResume(copy(setAside, "original"), _ -> {})))
+                .hasSize(12);
+        assertThatThrownBy(() -> LocalNetwork.open(setAside).close()).hasMessageContaining("is a copy");
+    }
+
     private Path networkThatHasRun() throws IOException {
         Path folder = dir.resolve("original");
         LocalNetwork.create(folder, SHARED).close();
