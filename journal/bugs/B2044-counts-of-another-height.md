@@ -21,3 +21,4 @@ None.
 ## Tests
 
 `PaymentKeysTest.anExactViewGainsNoLaterUse`.
+The script that showed it ended with 2 in its one rerun, because its gateway never became ready.

@@ -21,3 +21,4 @@ An import waits for one more block for each old file.
 ## Tests
 
 `BankFileEnquiriesIT.aFileKeepsItsStatusesWhenAnOldJournalThatHadItIsImportedLater`.
+The script that showed it now ends with 2, since its second folder is a partial copy of a local ledger, which has come to take ports of its own.

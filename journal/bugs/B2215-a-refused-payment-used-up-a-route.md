@@ -23,3 +23,4 @@ A file that exceeds its route takes more blocks, and what waits counts against a
 `InterbankIT.aPaymentThatTheLedgerRefusesTakesNoRoomInItsRoute`.
 
 The rest of a begun bulk now follows the same rule, which `neitherAnOutdatedRouteNorAnUnfundedTransferEndsOneThatItsRouteCanCarry` tests.
+The script that showed it now ends with 2, since its second folder is a partial copy of a local ledger, which has come to take ports of its own.
