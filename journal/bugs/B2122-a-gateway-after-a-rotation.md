@@ -25,3 +25,7 @@ A folder whose key no charter has named is told so after 13 s, and not 8 s.
 ## Tests
 
 `MembersIT` starts the gateway after a rotation, and demands that it write nothing beside genesis.
+
+## Attempts to break it
+
+Independent testing of the fix, by a model, found that a command which took a new epoch from its gateway's file never stored it. `verify` then did not call an old receipt historic. It is now stored at once, which no test covers.

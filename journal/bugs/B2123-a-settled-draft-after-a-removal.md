@@ -22,3 +22,7 @@ None. A draft that names a member's replaced key is refused by the ledger, and n
 
 `MembersIT` submits a settled draft again after the removal.
 Without the fixes that test stops earlier, at B2128's step, so only the report's run on real processes showed this one failing.
+
+## Attempts to break it
+
+Independent testing of the fix, by a model, found that it had removed the warning about proofs of an ended epoch, as `EpochFilesTest` also shows. A bundle now keeps the reader's epoch beside that of its proofs.

@@ -127,7 +127,7 @@ test("a payment's answer has no handovers unless they are asked for, and either 
   assert.equal((await pay('?handovers=yes')).status, 400);
   const small = await (await pay('')).text();
   assert.ok(small.length < 8192 && !small.includes('handovers'), `it has ${small.length} bytes`);
-  await assert.rejects(verify(small), { code: 1, stdout: /^NOT proven.*--handovers/s });
+  await assert.rejects(verify(small), { code: 3, stdout: /^NOT proven.*--handovers/s });
   assert.match(
     await verify(small, '--handovers', await fileWith('all.json', await get('/v1/handovers'))),
     /^Genuine\. /,

@@ -56,6 +56,7 @@ public final class ProofBundle {
 
     private final Genesis genesis;
     private final Supplier<Epoch> known;
+    private final Supplier<Epoch> ofProofs;
     private final Source source;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
 
@@ -65,8 +66,13 @@ public final class ProofBundle {
 
     /** @param known gives an epoch that is no older than any proof which the source has returned */
     public ProofBundle(Genesis genesis, Supplier<Epoch> known, Source source) {
+        this(genesis, known, known, source);
+    }
+
+    private ProofBundle(Genesis genesis, Supplier<Epoch> known, Supplier<Epoch> ofProofs, Source source) {
         this.genesis = genesis;
         this.known = known;
+        this.ofProofs = ofProofs;
         this.source = source;
     }
 
@@ -84,10 +90,12 @@ public final class ProofBundle {
         return new ProofBundle(genesis, () -> present.reader().epoch(), present);
     }
 
-    /** Makes a bundle that has these verified proofs and can fetch no more. Its epoch is theirs, whatever charters have followed. */
+    /** Makes a bundle that has these verified proofs and can fetch no more. */
     static ProofBundle of(Epoch known, List<RecordProof> records) {
         return new ProofBundle(
-                known.at(records.stream()
+                known.genesis(),
+                () -> known,
+                () -> known.at(records.stream()
                         .mapToLong(proof -> proof.seal().epoch())
                         .max()
                         .orElse(known.number())),
@@ -107,6 +115,11 @@ public final class ProofBundle {
     /** The newest epoch that the proofs may be of. */
     public Epoch epoch() {
         return known.get();
+    }
+
+    /** The epoch whose members a draft with these proofs names, whatever charters have followed. */
+    Epoch epochOfProofs() {
+        return ofProofs.get();
     }
 
     public RecordProof proofOf(long account) {
@@ -153,7 +166,7 @@ public final class ProofBundle {
 
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */
     ProofBundle extract() {
-        return new ProofBundle(genesis, known, this::proofOf);
+        return new ProofBundle(genesis, known, ofProofs, this::proofOf);
     }
 
     Collection<RecordProof> recordProofs() {

@@ -68,7 +68,7 @@ final class ReferencedRecords {
     }
 
     Epoch epoch() {
-        return proofBundle.epoch();
+        return proofBundle.epochOfProofs();
     }
 
     Account account(long number) {

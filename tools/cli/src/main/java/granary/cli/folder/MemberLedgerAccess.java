@@ -26,6 +26,7 @@ import granary.runtime.DirectoryFile;
 import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
 import granary.runtime.SetupException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -84,11 +85,16 @@ final class MemberLedgerAccess implements LedgerAccess {
             // The gateway's files may be another user's, or be wrong, which the gateway reports.
             known = DirectorySource.besideGenesis(genesis, folder.genesisFile());
         }
+        Path own = DirectoryFile.beside(folder.genesisFile());
+        // Commands that need no network read only this file, and a client stores only what is new to it.
+        if (known.directory().epoch().number() > folder.epoch().number() && Files.isWritable(folder.dir())) {
+            DirectoryFile.write(own, known.directory());
+        }
         return new MemberLedgerAccess(
                 folder,
                 new DirectorySource(
                         known.directory(),
-                        Optional.of(DirectoryFile.beside(folder.genesisFile())),
+                        Optional.of(own),
                         Stream.concat(contacts.stream(), known.contacts().stream())
                                 .toList()));
     }
