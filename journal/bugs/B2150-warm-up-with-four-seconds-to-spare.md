@@ -16,7 +16,7 @@ A warm-up exists because cold processes are slow, yet `bench` gave it a fixed ti
 
 ## Fix
 
-Each share warms up as soon as it has read the balances, and so has all the time until the start. `merge` takes the oldest reading, which precedes every warm-up, and no longer demands that all are equal.
+Each share warms up as soon as it has read the balances, and so has all the time until the start. `merge` takes the oldest reading, which precedes every warm-up. Readings of one height must be equal, and others must have one total, as a second reader asked.
 `TrialIT` is unchanged. The run that CI refused would have had 16 s to spare.
 
 A machine can still be too slow for its lead, and `bench` then rightly gives up. With the fix, `TrialIT` was 0.9 s late once, at a load average of 136 on 32 cores. In CI it has four cores to itself.

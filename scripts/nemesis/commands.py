@@ -23,7 +23,8 @@ class Commands:
             results = [] if code is None else self.results_of_command(request, printed, report)
             self.command_height = max([self.command_height] + [result.height or 0 for result in results])
             more = {"unsigned": request.refs} if code == 2 else {}
-            self.conclude(request, dice, sent, code, results, code in (0, 1, 2), reader="commands", detail=str(printed)[:300], **more)
+            lost_its_id = code == 3 and printed.get("outcome") == "refused:conflict" and printed.get("retry") == "after-correction"
+            self.conclude(request, dice, sent, code, results, code in (0, 1, 2) or lost_its_id, reader="commands", detail=str(printed)[:300], **more)
         elif not must_end and not self.no_more.is_set():
             makers = [self.transfer_command, self.pay_command, self.pay_bank_file, self.balance_command, self.command_again]
             dice.choices(makers, [3, 3, 1, 2, 1] if sum(not it.path for it in list(self.unfinished)) < 8 else [0, 0, 0, 1, 0])[0](dice)

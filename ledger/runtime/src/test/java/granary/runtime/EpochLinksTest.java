@@ -297,7 +297,7 @@ class EpochLinksTest {
                 .charters()
                 .draft(
                         members.apply(net.genesis.terms()).withSeat(SEAT, new Seat(0, NEW_KEY.publicKey())),
-                        Long.MAX_VALUE);
+                        System.currentTimeMillis() + 86_400_000);
         return founding.with(Amendment.unsigned(charter)
                         .signedBy(net.genesis, 0, Loopback.member(0))
                         .signedBy(net.genesis, 1, Loopback.member(1)))

@@ -155,7 +155,7 @@ final class Recording implements Observer {
                 new OperatorMessage.StateRequest(),
                 new OperatorMessage.OwnState(NodeStatus.State.READY),
                 new OperatorMessage.Records(
-                        4, outcomes.seal(), List.of(outcomes.blocks().getFirst().block()))));
+                        4, saved.receipt().seal(), List.of(saved.receipt().block()))));
         Stream.of(
                         new ChunkQuery.Head(),
                         new ChunkQuery.Page(saved.height(), 0),
