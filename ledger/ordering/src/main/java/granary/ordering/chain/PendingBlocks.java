@@ -6,12 +6,14 @@ import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Principal;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +50,12 @@ public final class PendingBlocks {
             return new Held(block.digest(), block);
         }
 
-        /** Many views may vote on an opening block. It is filed just above its parent, and goes once the chain has passed that. */
         long view() {
-            BlockHeader header = block.header();
+            return viewOf(block.header());
+        }
+
+        /** Many views may vote on an opening block. It is filed just above its parent, and goes once the chain has passed that. */
+        static long viewOf(BlockHeader header) {
             return header.isOpening() ? header.parentView() + 1 : header.view();
         }
 
@@ -69,7 +74,28 @@ public final class PendingBlocks {
         blocks = new ViewTable<>(
                 disk,
                 new ViewTable.Filing<>(OrderingTable.PENDING_BLOCKS, Held::read, Held::view, Held::digest),
-                BLOCKS_IN_MEMORY);
+                BLOCKS_IN_MEMORY,
+                PendingBlocks::isOutOfRange);
+    }
+
+    /**
+     * Earlier releases stored headers with numbers that no block may have, and those can never become final. The digest
+     * in the key tells such a header from other data that cannot be decoded.
+     */
+    private static boolean isOutOfRange(Disk.Entry entry) {
+        byte[] stored = entry.value().array();
+        if (stored.length < Block.HEADER_BYTES) {
+            return false;
+        }
+        try {
+            var _ = BlockHeader.read(new LayoutReader(stored));
+            return false;
+        } catch (MalformedException _) {
+            var in = new LayoutReader(stored);
+            var header = new BlockHeader(in.i64(), in.i64(), in.i64(), Hash.read(in), in.i64(), Hash.read(in));
+            return Arrays.equals(
+                    entry.key().array(), OrderingTable.PENDING_BLOCKS.key(Held.viewOf(header), header.digest()));
+        }
     }
 
     /** Finds a block on which that view votes. */

@@ -39,6 +39,10 @@ public final class ViewTable<T extends Encodable> {
     private final Filing<T> filing;
     private final OrderingTable table;
     private final int capacity;
+    private final Predicate<Disk.Entry> obsolete;
+
+    /** The keys of the obsolete entries that were met on opening, until the next pruning deletes them. */
+    private final List<byte[]> dropped = new ArrayList<>();
 
     /** Every value from {@link #lowestInMemory} up. */
     private final NavigableMap<Long, List<T>> byView = new TreeMap<>();
@@ -50,14 +54,22 @@ public final class ViewTable<T extends Encodable> {
     private int valuesInMemory;
 
     public ViewTable(Disk disk, Filing<T> filing, int capacity) {
+        this(disk, filing, capacity, _ -> false);
+    }
+
+    /** Opens the table as if the obsolete entries were not there. They are never decoded. */
+    ViewTable(Disk disk, Filing<T> filing, int capacity, Predicate<Disk.Entry> obsolete) {
         this.disk = disk;
+        this.obsolete = obsolete;
         this.filing = filing;
         this.capacity = capacity;
         table = filing.table();
-        long view = highestOnDiskBelow(Long.MAX_VALUE);
+        Predicate<Disk.Entry> drop =
+                entry -> obsolete.test(entry) && dropped.add(entry.key().array());
+        long view = highestOnDiskBelow(Long.MAX_VALUE, drop);
         while (view >= 0 && valuesInMemory < capacity) {
-            onDiskIn(view).forEach(this::keep);
-            view = highestOnDiskBelow(view);
+            onDiskIn(view, drop).forEach(this::keep);
+            view = highestOnDiskBelow(view, drop);
         }
         lowestInMemory = view + 1;
     }
@@ -89,7 +101,8 @@ public final class ViewTable<T extends Encodable> {
         if (view >= lowestInMemory || view < 0) {
             return byView.getOrDefault(view, List.of());
         }
-        return Stream.concat(onDiskIn(view).stream(), unwritten.stream().filter(value -> viewOf(value) == view))
+        return Stream.concat(
+                        onDiskIn(view, obsolete).stream(), unwritten.stream().filter(value -> viewOf(value) == view))
                 .distinct()
                 .toList();
     }
@@ -113,6 +126,8 @@ public final class ViewTable<T extends Encodable> {
 
     /** Deletes the settled values among those in memory. */
     public void deleteRecent(Predicate<T> settled, Writes writes) {
+        dropped.forEach(writes::delete);
+        dropped.clear();
         for (T value : recentFrom(0).filter(settled).toList()) {
             writes.delete(filing.keyOf(value));
             byView.computeIfPresent(viewOf(value), (_, values) -> {
@@ -143,16 +158,20 @@ public final class ViewTable<T extends Encodable> {
         return unwritten.stream()
                 .mapToLong(this::viewOf)
                 .filter(other -> other < untilView)
-                .reduce(highestOnDiskBelow(untilView), Math::max);
+                .reduce(highestOnDiskBelow(untilView, obsolete), Math::max);
     }
 
-    private long highestOnDiskBelow(long view) {
+    private long highestOnDiskBelow(long view, Predicate<Disk.Entry> skip) {
         Disk.Entry entry = disk.last(table.key(), table.key(view));
+        while (entry != null && skip.test(entry)) {
+            entry = disk.last(table.key(), entry.key().array());
+        }
         return entry == null ? -1 : viewOf(decode(entry));
     }
 
-    private List<T> onDiskIn(long view) {
+    private List<T> onDiskIn(long view, Predicate<Disk.Entry> skip) {
         return disk.scan(table.key(view), table.key(view + 1), Integer.MAX_VALUE).stream()
+                .filter(skip.negate())
                 .map(this::decode)
                 .toList();
     }

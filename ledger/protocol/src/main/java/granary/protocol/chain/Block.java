@@ -34,7 +34,7 @@ public record Block(
     /** No charter allows a heavier block. */
     private static final int GREATEST_WEIGHT = Capacity.scaled(STANDARD_WEIGHT, Capacity.MAX_PER_SECOND);
 
-    private static final int HEADER_BYTES = 96;
+    public static final int HEADER_BYTES = 96;
 
     /**
      * The contents of an opening block.
