@@ -38,3 +38,5 @@ Found by independent testing of the fix, by a model. A begun bulk was still refu
 - The payer's replica judged by an outdated route. The opening now records the accounts of up to three routes, and only those can end a transfer.
 
 `InterbankIT` has the missing file and the outdated route.
+
+What is left is open as [B2218](B2218-an-owners-replica-lacks-one-route.md).

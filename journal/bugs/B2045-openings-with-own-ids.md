@@ -23,3 +23,5 @@ Each such opening adds a key to the member's log.
 ## Tests
 
 `ReplicasIT.openingsWithIdsOfTheirOwnEachGetANumberToo` failed without the fix.
+
+What is left is open as [B2221](B2221-only-seven-numbers-are-guarded.md).

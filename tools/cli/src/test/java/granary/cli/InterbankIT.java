@@ -35,6 +35,7 @@ import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -55,6 +56,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -354,16 +357,7 @@ class InterbankIT extends GatewayFixture {
     /** B2214. An owner signs once for each payer, and only so often before some of those payments have run. */
     @Test
     void aBulkOfManyPayersIsSentInLotsAsItsRoutesOwnerSigns() throws IOException {
-        south.offerRouteTo(north);
-        Path token = north.terminal.dir().resolve("token");
-        demo().run("route add --in %d --out %d --gateway %s --token-file %s", south.in, south.out, south.url(), token)
-                .done();
-        Path accounts = Files.writeString(
-                dir.resolve("payers.csv"),
-                IntStream.range(5000, 5257)
-                        .mapToObj(serial -> serial + "," + code + ",1.00\n")
-                        .collect(Collectors.joining("", "serial,asset,balance\n", "")));
-        demo().run("account import %s --member 40", accounts).done();
+        importPayersWithARoute(5000);
 
         JsonNode answer = gateway.signed(
                         BULK + "?wait=120",
@@ -374,6 +368,83 @@ class InterbankIT extends GatewayFixture {
         assertThat(TransactionId.parse(answer.at("/results/256/id").asString()).timeMillis())
                 .isGreaterThan(TransactionId.parse(answer.at("/results/0/id").asString())
                         .timeMillis());
+    }
+
+    @Test
+    @KnownBug(value = "B2219", failsWith = "the payee's balance at the last signature")
+    void aPaymentInitiationOfManyPayersIsSentInLotsToo() throws IOException {
+        importPayersWithARoute(6000);
+        var signatures = new AtomicInteger();
+        var balance = new AtomicLong();
+        HttpServer owner = delaying(south.url(), Duration.ZERO, () -> {
+            if (signatures.incrementAndGet() > 256) {
+                balance.set(client.account(south.customer, TIMEOUT)
+                        .join()
+                        .account()
+                        .orElseThrow()
+                        .balance());
+            }
+        });
+        opened.add(() -> owner.stop(0));
+        demo().run(
+                        "route add --in %d --out %d --gateway http://127.0.0.1:%d --token-file %s/token",
+                        south.in, south.out, owner.getAddress().getPort(), north.terminal.dir())
+                .done();
+        String one = cents("lots", 1, south.customer);
+        String part = one.substring(one.indexOf("<PmtInf>"), one.indexOf("</CstmrCdtTrfInitn>"));
+        String parts = IntStream.range(6000, 6257)
+                .mapToObj(serial -> part.replace("<PmtInfId>1<", "<PmtInfId>" + serial + "<")
+                        .replace("<Id>" + north.customer + "<", "<Id>" + (45L * serial + 40) + "<"))
+                .collect(Collectors.joining());
+
+        Reply report = gateway.payFile("?wait=120", one.replace(part, parts).replace("<NbOfTxs>1<", "<NbOfTxs>257<"))
+                .join();
+
+        assertThat(BankMessage.of(report.text()).all("//TxSts")).hasSize(257).containsOnly("ACSC");
+        assertThat(signatures).hasValueGreaterThan(256);
+        assertThat(balance.get())
+                .as("the payee's balance at the last signature")
+                .isGreaterThan(100_000);
+    }
+
+    /** Gives the network's own gateway a route to South, and 257 customers of North with a key each. */
+    private void importPayersWithARoute(int firstSerial) throws IOException {
+        south.offerRouteTo(north);
+        Path token = north.terminal.dir().resolve("token");
+        demo().run("route add --in %d --out %d --gateway %s --token-file %s", south.in, south.out, south.url(), token)
+                .done();
+        Path accounts = Files.writeString(
+                dir.resolve("payers.csv"),
+                IntStream.range(firstSerial, firstSerial + 257)
+                        .mapToObj(serial -> serial + "," + code + ",1.00\n")
+                        .collect(Collectors.joining("", "serial,asset,balance\n", "")));
+        demo().run("account import %s --member 40", accounts).done();
+    }
+
+    /** The owner's folder stands for a replica whose file is from before the route was added. */
+    @Test
+    @KnownBug(value = "B2218", failsWith = "refused:no-route")
+    void anOwnersReplicaThatLacksOneRouteLeavesABulkForOneThatHasIt() throws IOException {
+        String savings = code + "@42";
+        define(savings, 42);
+        south.terminal
+                .run("route add --in %d --out %d", south.open(savings, " --owner route"), south.out)
+                .done();
+        Path routes = south.terminal.dir().resolve("routes.json");
+        String outdated = Files.readString(routes);
+        south.offerRouteTo(north);
+        String current = Files.readString(routes);
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
+        caller.signed(BULK, orders).ok();
+        openWithoutPaying(caller, code, orders);
+
+        Files.writeString(routes, outdated);
+        caller.signed(BULK, code, orders).join();
+        Files.writeString(routes, current);
+
+        assertThat(caller.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
+                .containsExactly("settled", "settled");
     }
 
     /** B2014. */
@@ -514,7 +585,7 @@ class InterbankIT extends GatewayFixture {
         GatewayCaller exports = north.caller("exports --may sign");
         GatewayCaller payroll = north.caller("payroll --may sign");
         var asked = new CompletableFuture<Void>();
-        HttpServer slow = delaying(south.url(), Duration.ofSeconds(12), asked);
+        HttpServer slow = delaying(south.url(), Duration.ofSeconds(12), () -> asked.complete(null));
         north.addRoute(
                         south.in,
                         south.out,
@@ -552,7 +623,7 @@ class InterbankIT extends GatewayFixture {
         // This runs on the owner's thread, which thus answers only once the other file has been paid.
         CompletableFuture<Reply> local = asked.thenApply(
                 _ -> payroll.payFile("?wait=60", cents("local", 1, neighbour)).join());
-        HttpServer owner = delaying(south.url(), Duration.ZERO, asked);
+        HttpServer owner = delaying(south.url(), Duration.ZERO, () -> asked.complete(null));
         north.addRoute(
                         south.in,
                         south.out,
@@ -573,7 +644,7 @@ class InterbankIT extends GatewayFixture {
     void twoFilesThatWaitTogetherForARoutesOwnerPayTheirCommonPaymentOnce() throws IOException {
         south.offerRouteTo(north);
         GatewayCaller exports = north.caller("exports --may sign --ceiling %s=0.01".formatted(north.asset));
-        HttpServer slow = delaying(south.url(), Duration.ofSeconds(1), new CompletableFuture<>());
+        HttpServer slow = delaying(south.url(), Duration.ofSeconds(1), () -> {});
         north.addRoute(
                         south.in,
                         south.out,
@@ -608,10 +679,10 @@ class InterbankIT extends GatewayFixture {
     }
 
     /** Passes on the owner's true answers, each later than it need be, but within the 15 s that it is allowed. */
-    private static HttpServer delaying(String owner, Duration delay, CompletableFuture<Void> asked) throws IOException {
+    private static HttpServer delaying(String owner, Duration delay, Runnable onRequest) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
-            asked.complete(null);
+            onRequest.run();
             long dueNanos = System.nanoTime() + delay.toNanos();
             var request = HttpRequest.newBuilder(URI.create(owner + SIGN))
                     .header("Authorization", exchange.getRequestHeaders().getFirst("Authorization"))

@@ -2,8 +2,11 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.file.FileVerdict;
+import granary.client.file.ReceiptFile;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.transaction.TransactionId;
+import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.net.Socket;
@@ -11,11 +14,14 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No answer says that nothing was paid unless the ledger proves it of the key. Each test has accounts of its own. */
 @Slow
@@ -145,6 +151,56 @@ class UnpaidAnswersIT extends GatewayFixture {
             }
         }
         assertThat(gateway.balance(35)).isEqualTo("1000000");
+    }
+
+    /** The retry's amount was spoilt on its way, and the first try is delivered only after the answer. */
+    @Test
+    @KnownBug(value = "B2217", failsWith = "the held try")
+    void aHeldTryDoesNotPayAfterAReadableButDifferentRetryWasCalledAMistake() {
+        assertThat(retryIn(gateway.signed(TRANSFERS, "spoilt", transfer(40, 41, "1.5"))
+                        .join()))
+                .isEqualTo("corrected");
+
+        GatewayCaller.Reply held =
+                gateway.signed(TRANSFERS, "spoilt", transfer(40, 41, "15")).join();
+
+        assertThat(held.status()).as("the held try").isNotIn(200, 202);
+    }
+
+    /** A proxy delivers two tries that their caller gave up before the answer, and waits for each. */
+    @Test
+    @KnownBug(value = "B2217", failsWith = "the second held try")
+    void twoHeldTriesOnOpenConnectionsDoNotPayAfterAMistake() {
+        long payer = gateway.get("/v1/members/7").ok().get("next_account").longValue();
+        String order = transfer(payer, 43, "1");
+        gateway.signed(TRANSFERS, "proxied", order).join().problem("unknown-account");
+        gateway.signed(TRANSFERS, transfer(42, open("UNIT@0", 7), "5")).ok();
+
+        gateway.signed(TRANSFERS, "proxied", order).join().problem("unanswered");
+        GatewayCaller.Reply second = gateway.signed(TRANSFERS, "proxied", order).join();
+
+        assertThat(second.status()).as("the second held try").isNotIn(200, 202);
+    }
+
+    /** If another gateway takes a number that is no guard, the caller's id is used up by {@code already-exists}. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8})
+    @KnownBug(value = "B2221", failsWith = "the guarded numbers", controls = 1)
+    void everyNumberThatTheGatewayChoosesIsGuarded(int openings) {
+        var id = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(openings));
+        String opening = "{'type': 'open-account', 'member': 6, 'asset': 'UNIT@0', 'keys': ['%s']}".formatted(keyOf(6));
+
+        String signed = gateway.signed(
+                        "/v1/operations",
+                        "{'id': '%s', 'operations': %s}".formatted(id, Collections.nCopies(openings, opening)))
+                .ok()
+                .get("receipt")
+                .toString();
+
+        var receipt = (FileVerdict.Genuine<ReceiptFile>) ReceiptFile.check(signed, verifier);
+        assertThat(receipt.file().transaction().body().claim().keys().stream().skip(1))
+                .as("the guarded numbers")
+                .hasSize(openings);
     }
 
     private static String retryIn(GatewayCaller.Reply reply) {

@@ -3,11 +3,13 @@ package granary.testbed.scenario.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
+import granary.protocol.chain.BlockBudget;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +69,26 @@ class WrongClocksTest {
         assertThat(calls.stream().mapToLong(call -> call.tookMillis).max().orElseThrow())
                 .as("the longest wait after the outage")
                 .isLessThan(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    @KnownBug(value = "B2220", failsWith = "the timely transfer", controls = 1)
+    void earlyTransactionsKeepNoTimelyOneWaiting(long skewMillis) {
+        var stage = new Stage(NetworkSize.SMALL);
+        stage.client.setClockSkew(skewMillis);
+        stage.answerTo(stage.transfer(1));
+        long window = BlockBudget.depthOf(stage.genesis.capacity().reservationOf(0));
+        for (int count = 0; count < window + 10; count++) {
+            var early = TransactionId.at(stage.world.wallMillis() + 60_000, stage.world.random());
+            stage.submit(stage.keys.transfer(early, 0, 1, 1), Stage.TIMEOUT_MILLIS);
+        }
+        stage.world.runFor(100);
+
+        Stage.Call timely = stage.submit(stage.transfer(1), 5000);
+        stage.world.runFor(5100);
+
+        assertThat(timely.answer).as("the timely transfer").isInstanceOf(Answer.Settled.class);
     }
 
     private Transaction transferAt(long idMillis) {
