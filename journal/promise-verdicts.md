@@ -394,3 +394,79 @@ It did not show B1, B2 or B7, which need messages to be held back at just the ri
 - An executor's heavy replies, a snapshot over a slow link, the heap of a repairing storage node, relayed handshakes, stolen certificates, and an account at its limit of holds.
 - The wait under liars or load, and the full size.
 - A real power cut, reboot or mount, a snapshot of a payer's whole disk or of memory, memos in a restored `pay`, a real HSM, forks of ordering, and upgrades.
+
+## Verdicts on every promise, at 936464d3
+
+From independent testing by a model, with a load and a checker of its own. *Spot* means single cases with no load. Finds 1 to 8 are B2202, B2205, B2213, B2214, B2215, B2216, B2203 and B2204.
+*Held* means only that these checks found nothing. The triggers of B2001 to B2154 were not rerun.
+
+The record is 12 minutes on 4/4/4, with two banks, three gateways, two offices, an exchange, Java, TypeScript and `follow`: 14,537 settled payments, 4,978 of them by routes through the other bank's gateway.
+Four cores made that only 20 a second, and the commands got few turns. The faults:
+
+- Three times a kill, a pause and a cut at once, one in each layer. A liar in each layer at once. A lost quorum. All nodes killed. All executors wiped at once.
+- Five epochs: a capacity, an orderer and a holder replaced, an admission, all executors replaced, and a recovery.
+- 25 kills, stops, pauses and cuts of gateways and `follow`, some with the key cache deleted. A gateway's full disk twice, once over a change of epoch.
+
+The record was spoiled in 8 ways, and the intended check caught each.
+
+### Broken
+
+| Promise | By | Otherwise |
+|---|---|---|
+| P39 | find 1 | Summaries were not judged |
+| P22, P67 | finds 2 and 5 | 29,973 final answers were alike; 7,205 payments of files were true |
+| P40, Q30 | finds 1, 2 and 8 | 29 exit codes; spot |
+| P70, P71, Q57 | find 3 | The table equalled the feed, and 272 samples of `complete_until` and `height` were true. Roles and TLS not checked |
+| P18, P54 | find 4; find 6 for P18 | Every request of the record ended; spot |
+| P57 | find 6 | 1,652 events had no gap or repeat. **One silence of 19 s** after the executors' wipe failed the checker; it may be B2050 or starved cores, and was not traced |
+| Q25 | find 7 | 813 of Java's payments, by key or id, ran once |
+
+### Held
+
+| Promise | Checks |
+|---|---|
+| M1, M2, M8, M13, P1, P2, P14, P87, Q1 | 24,880 answers of settled are in the final feeds, at their heights |
+| P3, M6, P7, P37 | 13,071 in real-time order; one place for each |
+| M3, P4 | 1,724 sealed roots, as clients saw them |
+| M4, P5, P76, P78, P81 | One audit from genesis, over six epochs. Deletion not checked |
+| M5, P6, P32, P56, P10, Q24 | 4,302 reads kept their floors and were true, also beside an executor that lied in three ways; 2,549 ages |
+| M14, P8, P17 | Saving went on in 4 of 4 periods with a node of each layer faulty |
+| P15, P35, P72, P86, Q71, Q46 | All were ready again, old keys kept their answers, and the feeds were whole |
+| P20 | No gateway or follower exited unasked, and all nodes were ready at the end |
+| P23, P41, P42, P50, P55, P66, P38, Q22, Q33 | Each of 14,537 ran once, as ordered and with its reference. Only 7 were `transfer --id`, and 305 rows of `pay` |
+| P24, P53, P52, Q38, P82 | 5,093 refusals, expiries and cancellations never ran; 110 deadlines; 269 `corrected`; 18 `DELETE`s; 61 unused |
+| P26, P45 | 4,978 with both legs once |
+| P27, P31, P33, Q2, Q18 | 42,862 entries; the assets are conserved |
+| P30 | 225 holds |
+| P34, Q55, P69 | 166 statements; 260 `camt.053`, 139 with holds |
+| P36, P94, Q20 | 283 files over the epochs, 8 of them short receipts with handovers. A statement of 576,000 entries verified as JSON and CSV, in Java and TypeScript. No rival handover |
+| P44 | 5 tries of imports, thinly |
+| P46, Q54 | 7 nettings whole and fair; 2 false ones unsigned. A taken id was not tried |
+| P48, Q27, Q28 | 653 payments and 341 pages, with honest gateways only; none was called a liar |
+| P49, P62, Q45, P59 | No token or key in a log; 12,899 signatures logged; 2 of 2 recoveries from a full disk. No HSM |
+| P58, Q40, Q29 | 162 malformed requests; 2,075 errors catalogued, and no 500; 117 commands |
+| P60, P61, Q42, Q50 | 190 requests beyond a token; 97 with a revoked one |
+| P65 | 135 probes in time. The console was not checked |
+| P92, P93, Q73 | Five epochs under load, one of them an unforced recovery with no damage |
+| P77 | Only that nobody was convicted. The executor that was told `false-root` for about 40 s had no evidence against it at the end, but it had been wiped and replaced |
+| P43, P47, P51, P64, P68, Q26, Q31, Q39, Q41, Q43, Q44, Q49, Q51, Q52, Q53 | spot, each in part: no TLS, cut reference, moved IBAN, or later writing of a revocation |
+| Q56 | `follow` waited out the ledger's outages. No fault of the database |
+| P88, P89, Q81 | Three local upgrades in find 2 opened, and paid nothing twice |
+
+### Could not tell
+
+| Promise | Why |
+|---|---|
+| Q37 | **20 of 10,397 calls ended 5 to 8 s late,** which failed the checker. 19 of them came while all nodes or all executors were starting or replaying on four cores, 13 of those in the TypeScript process at two moments. It needs more cores to judge |
+
+### Not checked
+
+| Promise | Why |
+|---|---|
+| M7, M15 to M17, P9, P11, P13, P19, P21, P63, P83, P96, Q9 to Q12 | They need the full size, floods or timings, and there were four busy cores. For P96 see L24 in `REPORT.md` |
+| M9 to M12, M18, M19, P12, Q3 to Q8, Q19 | Design and the nodes' insides, which a client's record does not show |
+| P16, P73 to P75, P79, P80, P84, P85, P90, P91, P101, P102, Q59 to Q70, Q72, Q74 to Q77, Q79, Q80, Q82 | The operator's and the core's parts: power, nodes' disks, forks, the ceremony, releases |
+| P95, P100, Q21, Q47, Q78 | They need retired or stolen keys, or a member's rekey or removal. No time |
+| P25, P28, P29, Q13 to Q17, Q23, Q32 | The checker has no model of the refusals' rules, and the load no freezes, rekeys or forged drafts |
+| Q34 to Q36 | The load edits and cancels no run, and has no import refused |
+| Q48, Q58 | The console and the HSM. No time |

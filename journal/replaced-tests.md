@@ -1378,3 +1378,24 @@ The adversary now keeps peers' messages from such an executor until it has echoe
 A liar of even index now opens with overheard batches alone, and accuses every lane 1.25 s later. If it overhears none, it accuses every lane after 1.25 s. Liars of odd index are as before, so holders meet both false proofs and silence. Merely delaying the accusation of every lane still failed one seed in six, since holders may ask about a made-up lane first. The test and the nodes did not change.
 
 A second reader found the assertions as strict, and the attack more certain to offer a false proof. One thing is weaker: liars no longer all accuse every lane at the same moment, and one of even index never does so in an attack of under 1.25 s.
+
+## Second readings of the changes since `936464d3`
+
+Models that wrote none of the changes read them. Those that are not listed were as strict as before, or stricter.
+
+| Change | Verdict |
+|---|---|
+| `FollowIT`'s roles are granted `SELECT` | **Weaker:** it hid that a role with the old grants fails. That is now an upgrade step |
+| `MembersIT` writes an account with an apostrophe | Eased input. It is B2097's upgrade step |
+| `PresentHeightTest` | **Narrower:** it stubs the seals, so its false heights no longer reach a real client |
+| `ErrorMapperTest` | It had dropped `bad-idempotency-key`, which hid a case of B2032. That case was then fixed |
+| The traitors' drill demands a recovery after a fork | Accepted, but **it can fail by chance,** if a payment is saved before the alarm |
+| `ForkStorm`, `PastLies` | Accepted. The first should fall back only on `unsafe-layer`, and no test pins the second |
+| `RecordMerger` no longer compared starting balances | Weaker. It now compares what the reader asked for |
+
+These await a second reader:
+
+- Nemesis takes `look-up` for a reused key, and still demands that the request never ran. It ends a `transfer` that exits with 3 for a proven conflict. Both answers changed with B2032 and B2037, and the old checks failed on them.
+- `EpochLinksTest`'s charter lapses in a day, since B2007 refuses one that never does. TypeScript's `replacement.test.ts` expects B2204's exit code.
+- The fuzzer's recording makes four messages by hand that its run no longer happens to supply.
+- `BankFilesIT`'s `aRejectionStandsWhenItsCauseHasGone` uses `AM04`, since a missing IBAN is no longer final.

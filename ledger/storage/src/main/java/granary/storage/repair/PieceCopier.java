@@ -39,6 +39,9 @@ final class PieceCopier {
     private NodeIdentity identity;
     private long restUntilMillis = Long.MIN_VALUE;
 
+    /** A newcomer's links open as each node hears of its charter, so the predecessor's gets one timeout to do so. */
+    private boolean mayAwaitLink = true;
+
     PieceCopier(NodeIdentity identity, Host host) {
         this.identity = identity;
         this.host = host;
@@ -55,7 +58,10 @@ final class PieceCopier {
     boolean canCopy(BatchHeader header) {
         return (!identity.isSeated() || header.epochNumber() < identity.epoch().number())
                 && host.clock().steadyMillis() >= restUntilMillis
-                && host.network().isConnected(predecessor());
+                && (host.network().isConnected(predecessor())
+                        || (mayAwaitLink
+                                && !identity.isSeated()
+                                && identity.epoch().has(identity.self())));
     }
 
     /** Calls back once, in a later event. The caller bounds how many copies it has open. */
@@ -104,7 +110,10 @@ final class PieceCopier {
     }
 
     private void giveUp() {
-        restUntilMillis = host.clock().steadyMillis() + REST_MILLIS;
+        if (!mayAwaitLink || host.network().isConnected(predecessor())) {
+            restUntilMillis = host.clock().steadyMillis() + REST_MILLIS;
+        }
+        mayAwaitLink = false;
         List<Copy> open = List.copyOf(copies.values());
         cancelAll();
         open.forEach(copy -> copy.done.accept(Optional.empty()));

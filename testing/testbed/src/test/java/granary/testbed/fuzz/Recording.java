@@ -39,6 +39,7 @@ import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.recovery.Stop;
 import granary.protocol.register.RecordKey;
+import granary.protocol.state.Absence;
 import granary.protocol.state.Displacement;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
@@ -151,6 +152,12 @@ final class Recording implements Observer {
                         .getFirst()
                         .identity()
                         .signed(new Displacement(ledger.transfer(0, 1, 1).key()))),
+                new ClientMessage.Absent(ledger.execution()
+                        .getFirst()
+                        .identity()
+                        .signed(new Absence(ledger.transfer(0, 1, 1).key()))),
+                new MembershipMessage.EpochRequest(1),
+                new MembershipMessage.EpochConfirmed(1),
                 new ClientMessage.NotIndexed(1),
                 new OperatorMessage.StateRequest(),
                 new OperatorMessage.OwnState(NodeStatus.State.READY),
