@@ -463,7 +463,7 @@ The record was spoiled in 8 ways, and the intended check caught each.
 
 | Promise | Why |
 |---|---|
-| M7, M15 to M17, P9, P11, P13, P19, P21, P63, P83, P96, Q9 to Q12 | They need the full size, floods or timings, and there were four busy cores. For P96 see L24 in `REPORT.md` |
+| M7, M15 to M17, P9, P11, P13, P19, P21, P63, P83, P96, Q9 to Q12 | They need the full size, floods or timings, and there were four busy cores. Retries in an outage did not fill a member's watches, in two tries |
 | M9 to M12, M18, M19, P12, Q3 to Q8, Q19 | Design and the nodes' insides, which a client's record does not show |
 | P16, P73 to P75, P79, P80, P84, P85, P90, P91, P101, P102, Q59 to Q70, Q72, Q74 to Q77, Q79, Q80, Q82 | The operator's and the core's parts: power, nodes' disks, forks, the ceremony, releases |
 | P95, P100, Q21, Q47, Q78 | They need retired or stolen keys, or a member's rekey or removal. No time |

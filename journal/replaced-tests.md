@@ -1395,7 +1395,7 @@ Models that wrote none of the changes read them. Those that are not listed were 
 
 These await a second reader:
 
-- Nemesis takes `look-up` for a reused key, and still demands that the request never ran. It ends a `transfer` that exits with 3 for a proven conflict. Both answers changed with B2032 and B2037, and the old checks failed on them.
+- Nemesis takes `look-up` for a reused key, and for a bad bulk whose note was not saved in time. It still demands that the request never ran. It ends a `transfer` that exits with 3 for a proven conflict. Both answers changed with B2032 and B2037, and the old checks failed on them.
 - `EpochLinksTest`'s charter lapses in a day, since B2007 refuses one that never does. TypeScript's `replacement.test.ts` expects B2204's exit code.
 - The fuzzer's recording makes four messages by hand that its run no longer happens to supply.
 - `BankFilesIT`'s `aRejectionStandsWhenItsCauseHasGone` uses `AM04`, since a missing IBAN is no longer final.

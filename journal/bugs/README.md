@@ -405,7 +405,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2072](B2072-lost-key-files-were-not-rebuilt.md) | Key files that all executors had lost were not rebuilt | fixed |
 | [B2073](B2073-ready-on-the-losing-branch.md) | During a fork, a holder said `ready` without pieces that it had signed for | fixed |
 | [B2090](B2090-next-months-file-was-called-settled.md) | Next month's pain.001 got last month's ACSC, and was not paid | fixed |
-| [B2091](B2091-a-removed-row-was-paid.md) | A row that an edit had removed was paid when the old file was retried | fixed |
+| [B2091](B2091-a-removed-row-was-paid.md) | A row that an edit had removed was paid when the old file was retried (fixed in part) | open |
 | [B2092](B2092-amounts-with-two-readings.md) | CSV amounts were misread, and a row above the header was skipped | fixed |
 | [B2093](B2093-a-quote-swallowed-rows.md) | A quote in a memo swallowed the next rows | fixed |
 | [B2094](B2094-a-giro-number-debited-a-stranger.md) | A debtor's giro number debited a stranger's account | fixed |
@@ -430,6 +430,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2126](B2126-an-overtaken-newcomer-could-not-start.md) | A newcomer could not start again after its charter was overtaken | fixed |
 | [B2127](B2127-a-second-charter-displaced-signatures.md) | Nodes forgot a member's signatures when it submitted another amendment | fixed |
 | [B2128](B2128-a-stale-folder-denied-a-member.md) | A folder that had not seen an admission denied that member for ever | fixed |
+| [B2129](B2129-thin-batches-use-up-a-reservation.md) | At a small capacity, waits outlast the outage that began them | open |
 | [B2150](B2150-warm-up-with-four-seconds-to-spare.md) | `TrialIT` failed by chance, since a shared warm-up had four seconds to spare | fixed |
 | [B2151](B2151-a-charter-refused-for-coming-early.md) | Newcomers waited for ever for a charter that no node had taken | fixed |
 | [B2152](B2152-an-honest-newcomer-was-blamed.md) | Orderers blamed an honest newcomer | fixed |
@@ -452,6 +453,12 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2214](B2214-routed-bulk-of-many-payers.md) | A routed bulk from thousands of payers never paid, and blocked its route | fixed |
 | [B2215](B2215-a-refused-payment-used-up-a-route.md) | One debtor's unfunded payment had another's rejected as ED05 | fixed |
 | [B2216](B2216-feeds-ended-in-a-halt.md) | Feeds ended in a halt | fixed |
+| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try can still pay after `corrected` | open |
+| [B2218](B2218-an-owners-replica-lacks-one-route.md) | An owner's replica that lacks one route ends a begun bulk's transfers | open |
+| [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers is not sent in lots | open |
+| [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions fill a gateway's send window | open |
+| [B2221](B2221-only-seven-numbers-are-guarded.md) | Only seven new accounts' numbers of one request are guarded | open |
+| [B2223](B2223-a-newcomer-outran-its-predecessors-link.md) | A storage newcomer rebuilt pieces that it could have copied | fixed |
 
 ## What the fixes cost together
 
