@@ -9,7 +9,7 @@ An orderer that was attacked under an earlier release keeps those blocks until i
 
 A stored header beyond the range of [B2001](B2001-a-view-that-no-vote-can-have.md) at first made an upgraded orderer call its data unreadable, and exit with 65. An independent check of the fixes, by a model, halted a ledger that way.
 Such a block can never become final, so it is now left out when the table is opened, and deleted by pruning. Its key must hold the header's digest: any other row that cannot be decoded still stops the node.
-Deleting it before the table is read would not do, since a read need not see a write at once. `StoredPendingBlockTest` covers both kinds of row.
+Deleting it before the table is read would not do, since a read need not see a write at once. `StoredPendingBlockTest` covers both kinds of row, and its first case fails without this.
 
 Test: `OpeningBlockTest.oneThatNamesAParentOfAFarViewIsNotKept`, which fails without the fix.
 

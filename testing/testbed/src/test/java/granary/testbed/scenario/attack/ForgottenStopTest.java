@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.message.OperatorMessage.Reported;
 import granary.protocol.message.OperatorMessage.StopRequest;
+import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.testbed.sim.SimNode;
@@ -11,6 +12,7 @@ import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,15 +64,49 @@ class ForgottenStopTest {
     @Test
     void aPlanFromBeforeTheLedgerWentOnIsRefusedAndANewOneKeepsWhatWasSaved() {
         RecoveryPlan stale = recovery.gather(false).orElseThrow();
-        ledger.execution().forEach(SimNode::crash);
-        world.runFor(1000);
-        ledger.execution().forEach(SimNode::wipe);
-        long height = ledger.awaitReady().save(ledger.transfer(2, 1, 7)).height();
+        long height = forgetTheStopAndSave();
 
         recovery.submit(stale, world.epoch().execution().nodes());
 
         assertThat(world.reaches(recovery::hasEnded, 3000)).isFalse();
         assertThat(new SimRecovery(world, 2).carryOut(false).height()).isGreaterThan(height);
         assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
+    }
+
+    @Test
+    @KnownBug(value = "B2222", failsWith = "the new plan repeats the stale one")
+    void oneFalseClaimOfAdoptionDoesNotBringAStalePlanBack() {
+        Adoption stale = recovery.gather(false).orElseThrow().adoption();
+        long height = forgetTheStopAndSave();
+        SimNode liar = ledger.execution().getLast();
+        liar.markFaulty();
+        world.links().rewrite(sent -> {
+            if (!sent.from().equals(liar) || !(sent.message() instanceof Reported honest)) {
+                return sent.message();
+            }
+            LogReport truth = honest.report().statement();
+            var lie = new LogReport(
+                    truth.opening(),
+                    truth.round(),
+                    truth.base(),
+                    true,
+                    stale.round(),
+                    stale.block().digest());
+            return new Reported(honest.request(), liar.identity().signed(lie), stale.block(), stale.members());
+        });
+
+        Adoption next = new SimRecovery(world, 2).gather(false).orElseThrow().adoption();
+
+        assertThat(next.block().digest())
+                .as("the new plan repeats the stale one")
+                .isNotEqualTo(stale.block().digest());
+        assertThat(next.block().height()).isGreaterThan(height);
+    }
+
+    private long forgetTheStopAndSave() {
+        ledger.execution().forEach(SimNode::crash);
+        world.runFor(1000);
+        ledger.execution().forEach(SimNode::wipe);
+        return ledger.awaitReady().save(ledger.transfer(2, 1, 7)).height();
     }
 }
