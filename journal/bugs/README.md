@@ -458,6 +458,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers is not sent in lots | open |
 | [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions fill a gateway's send window | open |
 | [B2221](B2221-only-seven-numbers-are-guarded.md) | Only seven new accounts' numbers of one request are guarded | open |
+| [B2222](B2222-a-stale-plan-is-repeated.md) | A transfer is saved after a stop, and every new plan repeats the stale one | open |
 | [B2223](B2223-a-newcomer-outran-its-predecessors-link.md) | A storage newcomer rebuilt pieces that it could have copied | fixed |
 
 ## What the fixes cost together
