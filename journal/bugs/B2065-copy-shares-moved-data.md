@@ -15,7 +15,7 @@ After `up --data DISK`, a copy made with `cp -a` ran without a warning. The orig
 A folder at a new path is refused while any node's data, as its `node.toml` gives it, lies outside the folder. The message says how to bring the data along. It counts as renamed only if it has its inode, and nothing is at the old path.
 
 At first the inode alone decided. Independent testing of the fix, by a model, found that this refused a backup that was restored in place, and let a clone of the file system through.
-Whatever is put at the old path is taken for a restore, and gets the data.
+Whatever is put at the old path is taken for a restore, and gets the data, while the renamed original is refused. That case of the testing therefore still shows, by choice.
 
 We did not record an owner beside the moved data. Data that was moved earlier has none, so the first copy to run would have become its owner.
 
