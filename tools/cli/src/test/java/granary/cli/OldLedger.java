@@ -2,6 +2,7 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.cli.terminal.ExitCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,8 +19,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * An unpacked copy of the ledger that {@code scripts/old-ledger/make} made with 0.2.0, and the record of what that
- * release answered. It is used only by commands and HTTP, as its owner would.
+ * An unpacked copy of a ledger that {@code scripts/old-ledger/make} made with an earlier build, and the record of what
+ * that build answered. It is used only by commands and HTTP, as its owner would.
  */
 final class OldLedger implements AutoCloseable {
     final Terminal granary;
@@ -28,11 +29,15 @@ final class OldLedger implements AutoCloseable {
     private String gateway;
 
     OldLedger(Path emptyFolder) throws IOException, InterruptedException {
+        this(emptyFolder, "0.2.0");
+    }
+
+    OldLedger(Path emptyFolder, String build) throws IOException, InterruptedException {
         Process tar = new ProcessBuilder("tar", "-xpzf", "-")
                 .directory(Files.createDirectories(emptyFolder).toFile())
                 .redirectErrorStream(true)
                 .start();
-        try (InputStream archive = OldLedger.class.getResourceAsStream("ledger-0.2.0.tar.gz");
+        try (InputStream archive = OldLedger.class.getResourceAsStream("ledger-" + build + ".tar.gz");
                 OutputStream input = tar.getOutputStream()) {
             archive.transferTo(input);
         }
@@ -73,7 +78,7 @@ final class OldLedger implements AutoCloseable {
         return new GatewayCaller.Reply(answer.statusCode(), answer.body());
     }
 
-    /** Every account and hold has the fields that it had when 0.2.0 was stopped. A later release may add others. */
+    /** Every account and hold has the fields that it had when it was stored. A later release may add others. */
     void assertNothingHasMoved() throws IOException {
         JsonNode state = JsonMapper.shared().readTree(recorded("state.json"));
         String token = operatorsToken();
@@ -86,6 +91,18 @@ final class OldLedger implements AutoCloseable {
                         .isEqualTo(field.getValue());
             }
         });
+    }
+
+    void assertProofsVerify(int count) throws IOException {
+        assertThat(allRecorded("proofs")).hasSize(count).allSatisfy(proof -> {
+            Terminal.Ended verified = granary.offline("verify %s --genesis ~/genesis.json", proof);
+            assertThat(verified.exitCode()).as(verified.out() + verified.err()).isEqualTo(ExitCode.DONE);
+        });
+    }
+
+    /** Account 220 is the farm's, which got 8,900.00 in the trade. */
+    void assertOldEntriesAreStillProven() {
+        assertThat(granary.run("statement 220").done().toString()).contains("8900.00");
     }
 
     @Override

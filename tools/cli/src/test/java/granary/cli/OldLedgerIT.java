@@ -2,7 +2,6 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.cli.terminal.ExitCode;
 import granary.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,8 +25,8 @@ class OldLedgerIT {
                     .hasSize(12)
                     .containsOnly(first.granary.offline("--version").out().strip());
             first.assertNothingHasMoved();
-            assertOldProofsVerify(first);
-            assertOldEntriesAreStillProven(first);
+            first.assertProofsVerify(4);
+            first.assertOldEntriesAreStillProven();
             first.granary.run("transfer --from 190 --to 191 --amount 7").done();
             assertThat(first.granary.run("balance 191").done().get("balance").asLong())
                     .isEqualTo(1_000_007);
@@ -36,7 +35,7 @@ class OldLedgerIT {
             // The first copy has the ports, and this machine remembers later votes of all the orderers' keys.
             assertThat(second.up().at("/nodes/0/address")).isNotEqualTo(nodes.at("/0/address"));
             second.assertNothingHasMoved();
-            assertOldProofsVerify(second);
+            second.assertProofsVerify(4);
             assertAnyMemberCanImportAccounts(second);
 
             first.granary.offline("down").done();
@@ -44,13 +43,6 @@ class OldLedgerIT {
             assertThat(first.granary.run("balance 191").done().get("balance").asLong())
                     .isEqualTo(1_000_007);
         }
-    }
-
-    private static void assertOldProofsVerify(OldLedger ledger) throws IOException {
-        assertThat(ledger.allRecorded("proofs")).hasSize(4).allSatisfy(proof -> {
-            Terminal.Ended verified = ledger.granary.offline("verify %s --genesis ~/genesis.json", proof);
-            assertThat(verified.exitCode()).as(verified.out() + verified.err()).isEqualTo(ExitCode.DONE);
-        });
     }
 
     private static void assertAnyMemberCanImportAccounts(OldLedger ledger) throws IOException {
@@ -62,11 +54,6 @@ class OldLedgerIT {
                         .get("imported")
                         .asInt())
                 .isOne();
-    }
-
-    /** Account 220 is the farm's, which got 8,900.00 in the trade. */
-    private static void assertOldEntriesAreStillProven(OldLedger ledger) {
-        assertThat(ledger.granary.run("statement 220").done().toString()).contains("8900.00");
     }
 
     /** The void batch holds a transfer with a claim, which must stay void under a release that knows claims. */
