@@ -96,6 +96,13 @@ class GatewayAccessTest extends SilentLedgerFixture {
     }
 
     @Test
+    void aGatewayThatCannotKnowThePresentEpochListsNoHandovers() throws IOException {
+        restartWith("reading = \"open\"");
+
+        assertThat(code(send(request("/v1/handovers")))).isEqualTo("unanswered");
+    }
+
+    @Test
     void aTokenEndsWhenItIsRevokedOrExpiresOrItsFileIsDamagedAndItsNameIsNotUsedAgain() throws IOException {
         String revoked = create("revoked", TokenGrant.unlimited(Permission.READ));
         String damaged = create("damaged", new TokenGrant(Permission.READ, Set.of(0L), Map.of()));

@@ -108,12 +108,7 @@ public record AboutRoutes(
 
     private void health(ApiCall call) throws InterruptedException {
         call.requireStillAdmitted();
-        Seal seal = services.reads()
-                .fresh(
-                        call,
-                        _ -> services.client().read(LeafRange.of(0), GatewayReadiness.TIMEOUT),
-                        RangeReading::height)
-                .seal();
+        Seal seal = presentSeal(call);
         KeyProgress progress = keys.progress();
         ObjectNode json = Json.object()
                 .put("network", services.genesis().network().toString())
@@ -128,6 +123,15 @@ public record AboutRoutes(
                 .put("read", progress.read())
                 .put("total", progress.size());
         call.answer(json);
+    }
+
+    private Seal presentSeal(ApiCall call) throws InterruptedException {
+        return services.reads()
+                .fresh(
+                        call,
+                        _ -> services.client().read(LeafRange.of(0), GatewayReadiness.TIMEOUT),
+                        RangeReading::height)
+                .seal();
     }
 
     private void metrics(ApiCall call, RequestAdmission admission) {
@@ -180,7 +184,9 @@ public record AboutRoutes(
         call.context().contentType("application/json").result(Files.readAllBytes(genesisFile));
     }
 
-    private void handovers(ApiCall call) {
+    /** Another replica may have shown the caller a proof of an epoch that this one has yet to hear of. */
+    private void handovers(ApiCall call) throws InterruptedException {
+        var _ = presentSeal(call);
         call.answer(
                 HandoverFile.toJson(services.epoch(), call.queryNumber("after").orElse(0L)));
     }
