@@ -55,6 +55,10 @@ final class TransactionIntake {
         List<Bytes> transactions() {
             return submission.transactions().subList(from, until);
         }
+
+        boolean isUnwanted() {
+            return !submission.isWanted();
+        }
     }
 
     private final Verifier verifier;
@@ -67,6 +71,7 @@ final class TransactionIntake {
     private final Map<Integer, Long> apartUntilMillis = new TreeMap<>();
     private int checkedLength;
     private int checkedWork;
+    private long leastWeightSinceSweep;
     private int tasks;
     private boolean gathering;
 
@@ -120,8 +125,14 @@ final class TransactionIntake {
         return batch;
     }
 
+    /** Looks beyond the queues' heads only when they have doubled, so that a long backlog is not searched in every tick. */
     void dropUnwanted() {
-        var _ = unchecked.removeWhile(turn -> !turn.submission().isWanted());
+        var _ = unchecked.removeWhile(Turn::isUnwanted);
+        if (unchecked.totalWeight() > 2 * leastWeightSinceSweep) {
+            unchecked.removeIf(Turn::isUnwanted);
+            leastWeightSinceSweep = unchecked.totalWeight();
+        }
+        leastWeightSinceSweep = Math.min(leastWeightSinceSweep, unchecked.totalWeight());
         while (!checked.isEmpty() && !checked.getFirst().submission().isWanted()) {
             var _ = removeChecked();
         }

@@ -83,13 +83,22 @@ public final class FairQueue<T> {
         return removed;
     }
 
+    /** Removes every item that matches, which takes a look at all of them. */
+    public void removeIf(Predicate<T> matches) {
+        for (Line<T> line : lines.values()) {
+            line.items.removeIf(matches);
+            weigh(line, line.items.stream().mapToLong(weight::applyAsInt).sum() - line.weight);
+        }
+        lines.values().removeIf(line -> line.items.isEmpty());
+    }
+
     private T removeFirst(Line<T> line) {
         T item = line.items.remove();
         weigh(line, -weight.applyAsInt(item));
         return item;
     }
 
-    private void weigh(Line<T> line, int change) {
+    private void weigh(Line<T> line, long change) {
         line.weight += change;
         totalWeight += change;
     }

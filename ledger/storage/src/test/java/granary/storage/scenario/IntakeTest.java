@@ -3,8 +3,12 @@ package granary.storage.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.dispersal.Disperser;
+import granary.protocol.dispersal.Submission;
+import granary.protocol.genesis.MemberId;
 import granary.protocol.transaction.Transaction;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +64,44 @@ class IntakeTest {
         });
 
         assertThat(checks).isLessThan(150);
+    }
+
+    @Test
+    void whatIsNoLongerWantedDoesNotPileUpBehindWhatIs() {
+        var lane = new Disperser(
+                new MemberId(0),
+                layer.world.keys().memberSigner(0),
+                layer.world.verifier(),
+                layer.client(0).host(),
+                1,
+                new Outage(layer.world.wallMillis()));
+        List<Bytes> parcel = Collections.nCopies(100, layer.transferAt(layer.world.wallMillis(), 900));
+        while (lane.waitingBytesOf(0) == 0) {
+            lane.submit(new Parcel(0, parcel, true));
+            layer.world.runFor(200);
+        }
+        long wantedBytes = lane.waitingBytesOf(0);
+
+        for (int retry = 0; retry < 50; retry++) {
+            lane.submit(new Parcel(0, parcel, false));
+            layer.world.runFor(200);
+        }
+
+        assertThat(lane.waitingBytesOf(0)).isBetween(wantedBytes, 2 * wantedBytes);
+    }
+
+    private record Parcel(int member, List<Bytes> transactions, boolean isWanted) implements Submission {}
+
+    private record Outage(long ledgerMillis) implements Disperser.Owner {
+        @Override
+        public boolean mayCut() {
+            return false;
+        }
+
+        @Override
+        public long finalMillis() {
+            return ledgerMillis;
+        }
     }
 
     /** After a cut the next is at least half a tick away, so what comes now waits for company. */
