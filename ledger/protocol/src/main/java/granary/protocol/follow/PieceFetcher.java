@@ -229,7 +229,7 @@ public final class PieceFetcher {
             Optional<Fault> fault = take(offered);
             if (fault.isPresent()) {
                 open.lied(holder, fault.get());
-            } else if (lacking() == 0 || hasPieceOf(holder, offered)) {
+            } else if (lacking() == 0 || hasPieceOf(holder)) {
                 open.served(holder);
             } else {
                 if (signers.contains(holder)) {
@@ -244,7 +244,7 @@ public final class PieceFetcher {
             Optional<Fault> fault = take(offered);
             if (fault.isPresent()) {
                 host.monitor().blame(leaver, fault.get());
-            } else if (hasPieceOf(leaver.seat(), offered)) {
+            } else if (hasPieceOf(leaver.seat())) {
                 open.served(leaver.seat());
             }
             finishIfComplete();
@@ -267,8 +267,8 @@ public final class PieceFetcher {
             return Optional.empty();
         }
 
-        private boolean hasPieceOf(NodeId seat, List<Piece> offered) {
-            return offered.stream().anyMatch(piece -> piece.index() == pieceOf(seat));
+        private boolean hasPieceOf(NodeId seat) {
+            return pieces.containsKey(pieceOf(seat));
         }
 
         private int pieceOf(NodeId seat) {
