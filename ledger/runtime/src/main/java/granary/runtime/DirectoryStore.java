@@ -6,15 +6,11 @@ import granary.protocol.membership.DirectoryHost;
 import granary.protocol.membership.Roster;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.link.Links;
-import granary.runtime.monitor.ThrottledLog;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.slf4j.LoggerFactory;
 
 /** Keeps the directory of one node or client over all its incarnations, and gives each its {@link DirectoryHost}. */
 final class DirectoryStore {
-    private static final ThrottledLog LOG = new ThrottledLog(LoggerFactory.getLogger(DirectoryStore.class));
-
     private final Optional<Path> file;
     private final Links links;
     private volatile Directory stored;
@@ -61,17 +57,16 @@ final class DirectoryStore {
         });
     }
 
-    /** A node halts until it can write, since its fence rests on the file. A client would merely have to fetch it again. */
+    /** A node halts until it can write, since its fence rests on the file. */
     private void write(Path path, Directory directory) {
+        if (links.roster().self() instanceof ClientId) {
+            DirectoryFile.writeForClient(path, directory);
+            return;
+        }
         try {
             DirectoryFile.write(path, directory);
         } catch (SetupException e) {
-            if (!(links.roster().self() instanceof ClientId)) {
-                throw new DiskFailedException(String.valueOf(e.getMessage()), e);
-            }
-            LOG.warn(
-                    "directory",
-                    () -> e.getMessage() + ". What this client learns of the network is lost when it stops");
+            throw new DiskFailedException(String.valueOf(e.getMessage()), e);
         }
     }
 }

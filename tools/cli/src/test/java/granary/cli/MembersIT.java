@@ -147,6 +147,11 @@ class MembersIT {
         }
     }
 
+    /** Stands for a full disk: under so long a name of the folder, a temporary file's path is too long. */
+    private static Path withNoRoomForANewFile(Path folder) {
+        return Path.of(folder + "/.".repeat((4072 - folder.toString().length()) / 2));
+    }
+
     private static long aLaterMembersGatewayOpensItsNextAccount(Terminal member) {
         GatewayConfig config = GatewayConfig.of(member.dir()).listeningAt(new HostAndPort("127.0.0.1", 0));
         try (LedgerAccess ledger = LedgerAccess.open(member.dir());
@@ -196,6 +201,9 @@ class MembersIT {
         assertThat(member.dir().resolve("directory"))
                 .as("which a gateway's unit may not write")
                 .doesNotExist();
+        try (LedgerAccess access = LedgerAccess.open(withNoRoomForANewFile(member.dir()))) {
+            assertThat(access.defaultMember()).isEqualTo(LATER);
+        }
         member.offline("charter fetch").done();
         member.offline("charter rekey").wasBadInput(PaymentSecret.FILE);
         other.offline("charter rekey").done();

@@ -88,7 +88,7 @@ final class MemberLedgerAccess implements LedgerAccess {
         Path own = DirectoryFile.beside(folder.genesisFile());
         // Commands that need no network read only this file, and a client stores only what is new to it.
         if (known.directory().epoch().number() > folder.epoch().number() && Files.isWritable(folder.dir())) {
-            DirectoryFile.write(own, known.directory());
+            DirectoryFile.writeForClient(own, known.directory());
         }
         return new MemberLedgerAccess(
                 folder,
