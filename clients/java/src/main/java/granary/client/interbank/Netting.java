@@ -64,6 +64,13 @@ public final class Netting {
 
     /** Nets all that the scheme's proofs show to be owed, except by or to the banks that are left out. */
     public static Netting of(NettingScheme scheme, Set<Integer> leftOut) {
+        for (int bank : leftOut) {
+            if (!scheme.settlement().containsKey(bank)) {
+                throw new TradeException(
+                        Reason.MALFORMED,
+                        "member %d cannot be left out, since it is not in the scheme".formatted(bank));
+            }
+        }
         var netting = new Netting(
                 scheme,
                 claim -> leftOut.contains(claim.member())

@@ -1,6 +1,7 @@
 package granary.client.interbank;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
@@ -78,6 +79,11 @@ class NettingTest {
                 .isNotEmpty()
                 .map(Transfer.class::cast)
                 .noneMatch(transfer -> transfer.from() / 10 == 2 || transfer.to() / 10 == 2);
+    }
+
+    @Test
+    void leavingOutAMemberThatIsNotInTheSchemeIsAMistake() {
+        assertThatThrownBy(() -> Netting.of(aDay(), Set.of(2, 99))).hasMessageContaining("member 99");
     }
 
     private NettingScheme aDay() {
