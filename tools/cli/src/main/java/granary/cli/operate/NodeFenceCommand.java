@@ -53,7 +53,8 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         if (node.layer() != Layer.ORDERING) {
-            throw new SetupException("only orderers are fenced; the other layers notice an old disk by themselves");
+            throw new SetupException(
+                    "only orderers are fenced. For a restored executor, delete the files in its mark/ folder. A storage node needs nothing");
         }
         StoppedNode stopped = locate();
         Epoch network = stopped.epoch();
