@@ -1,6 +1,6 @@
-# B2210: a node's restored folder goes unnoticed after a reboot
+# B2210: a node's restored folder went unnoticed after a reboot
 
-**Open.** Suspected from [B75](B75-machine-snapshot.md), and shown by independent testing of the operator's tools, by a model.
+Suspected from [B75](B75-machine-snapshot.md), and shown by independent testing of the operator's tools, by a model.
 
 ## How it showed
 
@@ -9,16 +9,30 @@ An orderer's mark passed too, but a peer showed it a lost vote. No conflicting e
 
 ## Cause
 
-`VoteMarkFile` tells a copy only by the note in `/dev/shm`.
+`VoteMarkFile` told a copy only by the note in `/dev/shm`.
 
-## What is left to try
+## Fix
 
-No fix has been tried. The mark could hold its file's inode and birth time, which a copy changes. These cases need care, since a false alarm on many orderers at once halts the ledger:
+Beside the mark lies its *origin*, a file that holds its own inode and birth time, and the mark's serial number. A copy has another of each. The node replaces the origin at each start, and every second while it signs.
+So a backup that `cp -a` writes over the folder, which keeps the inodes, names a file that is gone. A copy is still believed if the machine remembers exactly its number.
 
-- A local network is copied whole on purpose.
-- Some file systems have no birth time, or renumber inodes at a mount.
-- The time of the last change would also catch a restore in place, but `chown` moves it, as some hosts do at every start.
+A false alarm on many orderers would halt the ledger, so:
 
-## Test
+- The device's number and the time of the last change are not used. A reboot may change the first, and `chown` the second.
+- The inode counts only on file systems that are known to keep it. Where there is no birth time, the time of modification stands for it.
+- A mark whose origin is absent or torn is believed. Earlier releases wrote none, nor does `node create`, whose folders all move to their machines. The mark's format is unchanged.
+- A local network that was copied whole deletes its origins, and so does an operator who moves a node.
 
-`VoteMarkFileTest.restoredCopyIsOldAfterAReboot` is expected to fail.
+Putting the inode in the mark itself was rejected. It would miss a restore in place, and a mark that was cut to its old length would pass.
+
+## Cost
+
+A node that is moved to another disk or machine, and whose origin is not deleted, recovers as from a lost disk. If too many orderers are moved so at once, they wait until their operators stop them and delete it.
+One small file is written each second, with no sync.
+
+After a reboot these still pass: a snapshot of the file system, a copy from before the node's first start on this release, and a copy from its last second of signing that is written over the folder in place.
+
+## Tests
+
+`VoteMarkFileTest`'s `restoredCopyIsOldAfterAReboot` and `backupThatIsWrittenOverTheFolderIsOldAfterAReboot` failed before, as did
+`LocalNetworkTest.theMarksOfACopyOfTheWholeNetworkAreBelievedButNotThoseOfOneRestoredNode`. Only ext4 was tried.

@@ -13,10 +13,10 @@ import granary.protocol.port.Workers;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import granary.runtime.disk.VoteMarkFile;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -31,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VoteMarkFileTest {
     private static final NodeId ORDERER = NodeId.ordering(2);
@@ -97,17 +99,65 @@ class VoteMarkFileTest {
     }
 
     @Test
-    @KnownBug(value = "B2210", failsWith = "the restored mark")
     void restoredCopyIsOldAfterAReboot() throws IOException {
         mark().write(new Stamp(-77, 4));
         NodeFiles copy = copy();
         open(mark()).write(STAMP, () -> {});
-
         deleteNotes();
 
         assertThat(open(copy.voteMark(network, ORDERER)).found())
                 .as("the restored mark")
                 .isNull();
+
+        VoteMark again = open(copy.voteMark(network, ORDERER));
+        assertThat(again.found()).as("at a second start").isNull();
+        again.write(STAMP, () -> {});
+        deleteNotes();
+        assertThat(copy.voteMark(network, ORDERER).read())
+                .as("once the loss is recorded")
+                .isEqualTo(STAMP);
+    }
+
+    /** B2210. Writing over a file keeps its inode and its time of birth. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void backupThatIsWrittenOverTheFolderIsOldAfterAReboot(boolean withOrigin) throws IOException {
+        mark().write(new Stamp(-77, 4));
+        Path backup = copy().voteMarkFile(ORDERER);
+        open(mark()).write(STAMP, () -> {});
+        deleteNotes();
+
+        Files.write(file(), Files.readAllBytes(backup));
+        if (withOrigin) {
+            Files.write(originOf(file()), Files.readAllBytes(originOf(backup)));
+        }
+
+        assertThat(open(mark()).found()).isNull();
+    }
+
+    @Test
+    void neitherARenameNorAnotherModeNorATornOriginMakesAMarkOldAfterAReboot() throws IOException {
+        mark().write(STAMP);
+        deleteNotes();
+        Path renamed = Files.move(home.resolve("mark"), home.resolve("renamed")).resolve(file().getFileName());
+        var mark = new VoteMarkFile(renamed, network, ORDERER, seed);
+
+        Files.setAttribute(originOf(renamed), "unix:mode", 0600);
+        assertThat(mark.read()).isEqualTo(STAMP);
+        Files.write(originOf(renamed), new byte[0]);
+        assertThat(mark.read()).isEqualTo(STAMP);
+    }
+
+    /** An earlier release wrote none, and an operator deletes it to vouch for a move. */
+    @Test
+    void copyWithoutAnOriginIsBelievedAndGetsOneAtItsStart() throws IOException {
+        mark().write(STAMP);
+        NodeFiles moved = copy();
+        deleteNotes();
+        Files.delete(originOf(moved.voteMarkFile(ORDERER)));
+
+        assertThat(open(moved.voteMark(network, ORDERER)).found()).isEqualTo(STAMP);
+        assertThat(originOf(moved.voteMarkFile(ORDERER))).exists();
     }
 
     @Test
@@ -360,7 +410,17 @@ class VoteMarkFileTest {
                 filesIn(Files.createDirectories(home.resolve("copy/mark")).resolveSibling(""));
         KeyFile.create(copy.keyFile(), seed);
         Files.copy(file(), copy.voteMarkFile(ORDERER));
+        Path origin = originOf(copy.voteMarkFile(ORDERER));
+        // A true copy is never made within the same tick of the kernel's clock.
+        do {
+            Files.copy(originOf(file()), origin, StandardCopyOption.REPLACE_EXISTING);
+        } while (Files.getAttribute(origin, "creationTime")
+                .equals(Files.getAttribute(originOf(file()), "creationTime")));
         return copy;
+    }
+
+    private static Path originOf(Path mark) {
+        return mark.resolveSibling(mark.getFileName() + ".origin");
     }
 
     private static NodeFiles filesIn(Path folder) {

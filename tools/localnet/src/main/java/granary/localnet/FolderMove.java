@@ -16,6 +16,7 @@ import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import granary.runtime.disk.DataFolder;
 import granary.runtime.disk.DiskFailedException;
+import granary.runtime.disk.MarkOrigin;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -84,10 +85,26 @@ record FolderMove(NetworkFolder folder) {
                 Files.deleteIfExists(home.pidFile().file());
             }
         }
+        vouchForMarksOfAWholeCopy(signed.genesis());
         if (isNewCopy()) {
             nameThisCopy();
         }
         return ports;
+    }
+
+    /** A copy that is brought up to date keeps its secret, and so its name, but has none of its own marks left. */
+    private void vouchForMarksOfAWholeCopy(Genesis genesis) throws IOException {
+        var origins = new ArrayList<MarkOrigin>();
+        boolean hasOriginal = false;
+        for (NodeHome home : folder.homes()) {
+            origins.add(new MarkOrigin(home.files().voteMarkFile(home.seat()), genesis.network()));
+            hasOriginal |= origins.getLast().isOriginal();
+        }
+        if (isNewCopy() || !hasOriginal) {
+            for (MarkOrigin origin : origins) {
+                origin.delete();
+            }
+        }
     }
 
     /** A copy keeps the links to data that was moved out of the folder, and so would write into the original's. */
@@ -96,6 +113,10 @@ record FolderMove(NetworkFolder folder) {
             return;
         }
         for (NodeHome home : folder.homes()) {
+            // A retired node's folder keeps only its log.
+            if (Files.notExists(home.config())) {
+                continue;
+            }
             Path data = NodeConfig.read(home.config()).files().dataDir();
             if (Files.exists(data) && !data.toRealPath().startsWith(folder.dir().toRealPath())) {
                 throw new SetupException(

@@ -3,7 +3,10 @@ package granary.localnet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.port.VoteMark;
 import granary.protocol.register.AccountsFile;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.transaction.Keyring;
@@ -185,6 +188,36 @@ class LocalNetworkTest {
         assertThat(portsOf(LocalNetwork.openToResume(copy(setAside, "original"), _ -> {})))
                 .hasSize(12);
         assertThatThrownBy(() -> LocalNetwork.open(setAside).close()).hasMessageContaining("is a copy");
+    }
+
+    /** B2210. The copy's machine remembers none of its marks, and all its nodes would otherwise count as restored. */
+    @Test
+    void theMarksOfACopyOfTheWholeNetworkAreBelievedButNotThoseOfOneRestoredNode() throws IOException {
+        Path original = networkThatHasRun();
+        Hash network = GenesisFile.read(new NetworkFolder(original).genesis()).network();
+        NodeId orderer = NodeId.ordering(1);
+        var stamp = new VoteMark.Stamp(1, 1);
+        writeAndReboot(new NetworkFolder(original), network, orderer, stamp);
+        var copy = new NetworkFolder(copy(original, "copy"));
+
+        LocalNetwork.open(copy.dir()).close();
+        assertThat(copy.files(orderer).voteMark(network, orderer).read()).isEqualTo(stamp);
+
+        writeAndReboot(copy, network, NodeId.ordering(0), stamp);
+        Folders.delete(copy.home(orderer));
+        var _ = copy(new NetworkFolder(original).home(orderer), "copy/nodes/ordering-1");
+        LocalNetwork.openToResume(copy.dir(), _ -> {}).close();
+        assertThat(copy.files(orderer).voteMark(network, orderer).read()).isNull();
+    }
+
+    private static void writeAndReboot(NetworkFolder folder, Hash network, NodeId node, VoteMark.Stamp stamp)
+            throws IOException {
+        folder.files(node).voteMark(network, node).write(stamp);
+        try (var notes = Files.newDirectoryStream(Path.of("/dev/shm"), "*" + network + "*")) {
+            for (Path note : notes) {
+                Files.delete(note);
+            }
+        }
     }
 
     private Path networkThatHasRun() throws IOException {

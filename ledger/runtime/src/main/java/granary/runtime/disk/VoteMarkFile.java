@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,11 +30,15 @@ import org.slf4j.LoggerFactory;
  * not at all. A disk that tears it all the same leaves a damaged mark, which is safe.
  *
  * <p>Each write raises the number, which the machine also keeps in a {@link RememberedMark}. A mark with a lower one was
- * restored. A mark with a higher one has merely been in use elsewhere.
+ * restored. A mark with a higher one has merely been in use elsewhere. Unless the machine remembers that very number, the
+ * {@link MarkOrigin} must also show that the mark is no copy.
  */
 public final class VoteMarkFile {
     private static final Logger LOG = LoggerFactory.getLogger(VoteMarkFile.class);
     private static final int FILE_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
+    /** A backup that is written over the origin in place is noticed once the node has signed for this long after it was taken. */
+    private static final long ORIGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Content(Stamp stamp, long serial) {
         static Content read(LayoutReader in) {
@@ -50,16 +55,19 @@ public final class VoteMarkFile {
 
     private final Path path;
     private final RememberedMark memory;
+    private final MarkOrigin origin;
     private final WriteTimer timer = new WriteTimer();
     private @Nullable VoteMark current;
+    private long originDueNanos = System.nanoTime();
 
     public VoteMarkFile(Path path, Hash network, NodeId orderer, byte[] keySeed) {
-        this(path, new RememberedMark(network, orderer, keySeed, path));
+        this(path, network, new RememberedMark(network, orderer, keySeed, path));
     }
 
-    private VoteMarkFile(Path path, RememberedMark memory) {
+    private VoteMarkFile(Path path, Hash network, RememberedMark memory) {
         this.path = path.toAbsolutePath();
         this.memory = memory;
+        origin = new MarkOrigin(this.path, network);
     }
 
     /** Writes the mark of an orderer that has never run. It is old at once if the machine remembers a vote of that orderer. */
@@ -73,7 +81,7 @@ public final class VoteMarkFile {
     }
 
     private static VoteMarkFile withoutKey(Path path, Hash network, NodeId orderer) {
-        return new VoteMarkFile(path, new RememberedMark(network, orderer, null, path));
+        return new VoteMarkFile(path, network, new RememberedMark(network, orderer, null, path));
     }
 
     /** Returns the disk of a new incarnation, with this mark beside it. */
@@ -93,18 +101,21 @@ public final class VoteMarkFile {
         if (found == null) {
             LOG.warn(
                     "the vote mark {} is missing, damaged or old, so this node cannot tell that its data is current. An orderer"
-                            + " takes a fence, and an executor has its peers confirm its block log. If the mark is merely not mounted, stop the node",
+                            + " takes a fence, and an executor has its peers confirm its block log. If the mark is merely not mounted, stop the node."
+                            + " If the stopped node was only moved here, and has run nowhere since, stop it and delete {}.origin",
+                    path,
                     path);
         } else {
             // An incarnation that crashed may have written it and not synced it.
             writeFile(found);
+            origin.renew(found.serial);
         }
         var opened = new Opened(found == null ? null : found.stamp, workers);
         current = opened;
         return opened;
     }
 
-    /** Returns null if the mark is missing or damaged, or if the machine remembers a later one. */
+    /** Returns null if the mark is missing or damaged, or if its node may have written a later one. */
     public @Nullable Stamp read() {
         Content content = readUnlessOld();
         return content == null ? null : content.stamp;
@@ -114,7 +125,10 @@ public final class VoteMarkFile {
     private @Nullable Content readUnlessOld() {
         long remembered = memory.recall();
         Content content = readFile();
-        return content != null && content.serial >= remembered ? content : null;
+        if (content == null || content.serial < remembered) {
+            return null;
+        }
+        return (remembered > 0 && content.serial == remembered) || origin.admits(content.serial) ? content : null;
     }
 
     private @Nullable Content readFile() {
@@ -136,7 +150,12 @@ public final class VoteMarkFile {
     public synchronized void write(Stamp stamp) {
         Content before = readFile();
         long last = Math.max(before == null ? 0 : before.serial, memory.lastRecalled());
-        writeFile(new Content(stamp, Math.max(last + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))));
+        long serial = Math.max(last + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        writeFile(new Content(stamp, serial));
+        if (System.nanoTime() - originDueNanos >= 0) {
+            originDueNanos = System.nanoTime() + ORIGIN_NANOS;
+            origin.renew(serial);
+        }
     }
 
     /** The file is opened each time, in case it was replaced. */
