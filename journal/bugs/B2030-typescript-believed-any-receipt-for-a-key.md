@@ -27,8 +27,7 @@ At first we took any outcome from that manager. Independent testing of the fix, 
 | A voucher with every answer | Each is a signature of its own, which an HSM cannot make at the rate of payments |
 | Demand `member` | Every program that calls `keyOutcome` would have stopped working |
 
-**What is left.** A client that has neither been given `member` nor made a transfer cannot know whose keys `keyOutcome` means. It believes no unpaid outcome. But a proxy that can pay at another member's gateway can show it a settled key of that member's.
-The answer names that member, and has the transaction. No proof can supply what the caller has not said.
+[B2229](B2229-another-members-key.md) is what this left.
 
 ## Cost
 

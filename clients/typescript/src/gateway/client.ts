@@ -125,7 +125,7 @@ export class GranaryClient {
         headers: { 'Idempotency-Key': JSON.stringify(key) },
         body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
         believe: (reply) =>
-          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, payment: { order, manager } }),
+          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order, managerOf: async () => manager }),
       };
     });
     if ('transaction' in answer) this.#member ??= answer.transaction.body.claim?.member;
@@ -134,13 +134,18 @@ export class GranaryClient {
 
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
   keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
-    return this.#keyed(options, async () => ({
+    return this.#keyed(options, async (signal) => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key)
         ? `/v1/keys?key=${key}&voucher=true`
         : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member }),
+      believe: (reply) =>
+        keyedAnswerIn(this.genesis, reply, {
+          key,
+          member: this.#member,
+          managerOf: async (origin) => (await this.#payer(origin, { ...options, signal })).manager,
+        }),
     }));
   }
 

@@ -1,6 +1,7 @@
 import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
+import { originOfMember } from '../ledger/operation.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { usesId } from '../proof/receipt.ts';
 import { answerIn, type ProvenAnswer } from './answer.ts';
@@ -27,12 +28,16 @@ export interface KeyedQuestion {
   readonly key: string;
   /** The gateway's member, if that is known. */
   readonly member: number | undefined;
-  /** The payment, and the member that manages its payer's account. */
-  readonly payment?: { readonly order: TransferOrder; readonly manager: number };
+  readonly order?: TransferOrder;
+  managerOf(account: bigint): Promise<number>;
 }
 
 /** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
-export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
+export async function keyedAnswerIn(
+  genesis: Genesis,
+  reply: Reply,
+  asked: KeyedQuestion,
+): Promise<KeyedAnswer | undefined> {
   const result = (reply.result ?? reply) as Reply;
   const bytes = proofIn(result, 'transaction');
   if (bytes === undefined) return answerWithoutTransaction(genesis, result, asked);
@@ -40,21 +45,25 @@ export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuesti
   const answer = answerIn(genesis, transaction.key, reply);
   if (answer === undefined) return undefined;
   transaction.verify(genesis);
-  const isOrdered = asked.payment === undefined || pays(transaction, asked.payment.order);
+  const isOrdered = asked.order === undefined || pays(transaction, asked.order);
   holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  // A payment of release 0.2 has no claim.
-  const { origin, claim } = transaction.body;
-  const payerSigned =
-    origin === asked.payment?.order.from &&
-    (answer.status === 'settled' || (answer.status === 'refused' && usesId(answer.outcome)));
-  requirePayersMember(
-    member,
-    asked,
-    answer.status,
-    payerSigned && (claim?.member ?? asked.payment?.manager) === member,
-  );
+  const isPayers = asked.member === undefined && (await memberNamedBy(transaction, answer, asked)) === member;
+  requirePayersMember(member, asked, answer.status, isPayers);
   return { ...answer, transaction, member };
+}
+
+/** The member whose key a transaction used, if the ledger shows that its payer signed it. */
+async function memberNamedBy({ body }: Transaction, answer: ProvenAnswer, { order, managerOf }: KeyedQuestion) {
+  const payerSigned =
+    order === undefined
+      ? answer.status === 'settled'
+      : body.origin === order.from &&
+        (answer.status === 'settled' || (answer.status === 'refused' && usesId(answer.outcome)));
+  if (!payerSigned) return undefined;
+  // A payment of release 0.2 has no claim.
+  const asMember = body.origin - originOfMember(0);
+  return body.claim?.member ?? (asMember >= 0n ? Number(asMember) : managerOf(body.origin));
 }
 
 function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
@@ -70,7 +79,7 @@ function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQ
 function requirePayersMember(member: number, asked: KeyedQuestion, status: string, isNamedByPayer: boolean): void {
   if (asked.member !== undefined) {
     holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
-  } else if (asked.payment === undefined ? status !== 'settled' : !isNamedByPayer) {
+  } else if (!isNamedByPayer) {
     throw unprovable(
       `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`,
     );

@@ -15,6 +15,7 @@ import {
   writeReceiptFile,
 } from '../../src/index.ts';
 import { openDemo } from '../../src/node.ts';
+import { knownBug } from '../known-bug.ts';
 import { DIR, fileWith, GENESIS_FILE, gateway, genesis, granary, PATIENTLY } from './network.ts';
 
 const token = await readFile(join(DIR, 'gateway/token'), 'utf8');
@@ -97,8 +98,22 @@ test('an equal payment under another key is a lie, whichever other member vouche
   const told = new GranaryClient({ genesis, gateway, token, fetch: send, member: 44 });
 
   assert.equal((await newPayer(send).transfer('february', rent, PATIENTLY)).status, 'unknown');
+  assert.equal((await newPayer(send).keyOutcome('february', PATIENTLY)).status, 'unknown');
   assert.ok(isLie(await experienced.keyOutcome('february', PATIENTLY)));
   assert.ok(isLie(await told.keyOutcome('february', PATIENTLY)));
+});
+
+knownBug('B2229', /an unused key is settled/, "another member's own payment is not taken for a key's", async () => {
+  const demo = await openDemo(DIR);
+  const operations = [{ type: 'transfer', from: 633n, to: 634n, amount: 1n }] as const;
+  const own = await sign(genesis, { id: newTransactionId(), origin: 633n, operations }, demo.accountKey(633));
+  const transaction = toBase64(own.bytes);
+  const reply = await call('/v1/transactions?wait=120', { method: 'POST', body: JSON.stringify({ transaction }) });
+  const statement = { member: 3, key: 'march', outcome: 'settled', bodyHash: own.key.bodyHash };
+  const signature = await demo.memberKey(3).sign(genesis.bytesToSign('keyVoucher', KeyVoucher, statement));
+  const send = answering({ ...reply, transaction, voucher: { member: 3, epoch: 0, signature: toHex(signature) } });
+
+  assert.notEqual((await newPayer(send).keyOutcome('march', PATIENTLY)).status, 'settled', 'an unused key is settled');
 });
 
 test('a cancelled key has a final answer, if the client knows whose keys it means', async () => {

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 /** The README's known issues are exactly the bugs whose tests are expected to fail. */
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("../..");
-    private static final Pattern MARK = Pattern.compile("(?m)^ *@KnownBug\\(\\s*value = \"(B\\d+)\"");
+    private static final Pattern MARK =
+            Pattern.compile("(?m)^ *(?:@KnownBug\\(\\s*value = \"|knownBug\\(\\s*')(B\\d+)");
     private static final Pattern ENTRY = Pattern.compile("(?m)^- \\*\\*(B\\d+)\\.");
     private static final KnownBug EXAMPLE = Example.class.getDeclaredMethods()[0].getAnnotation(KnownBug.class);
 
@@ -59,7 +60,8 @@ class KnownIssuesTest {
     private static Set<String> markedBugs() throws IOException {
         var marked = new TreeSet<String>();
         try (Stream<Path> modules = Files.walk(ROOT, 2)) {
-            for (Path tests : modules.map(module -> module.resolve("src/test/java"))
+            for (Path tests : modules.flatMap(
+                            module -> Stream.of(module.resolve("src/test/java"), module.resolve("test")))
                     .filter(Files::isDirectory)
                     .toList()) {
                 try (Stream<Path> files = Files.walk(tests)) {

@@ -4887,7 +4887,7 @@ function isSignature(value) {
 }
 
 // src/gateway/keyed-transfer.ts
-function keyedAnswerIn(genesis, reply, asked) {
+async function keyedAnswerIn(genesis, reply, asked) {
   const result = reply.result ?? reply;
   const bytes2 = proofIn(result, "transaction");
   if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
@@ -4895,18 +4895,18 @@ function keyedAnswerIn(genesis, reply, asked) {
   const answer = answerIn(genesis, transaction.key, reply);
   if (answer === void 0) return void 0;
   transaction.verify(genesis);
-  const isOrdered = asked.payment === void 0 || pays(transaction, asked.payment.order);
+  const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
   holds(isOrdered, "wrong-subject", "the transaction is another payment");
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const { origin, claim } = transaction.body;
-  const payerSigned = origin === asked.payment?.order.from && (answer.status === "settled" || answer.status === "refused" && usesId(answer.outcome));
-  requirePayersMember(
-    member,
-    asked,
-    answer.status,
-    payerSigned && (claim?.member ?? asked.payment?.manager) === member
-  );
+  const isPayers = asked.member === void 0 && await memberNamedBy(transaction, answer, asked) === member;
+  requirePayersMember(member, asked, answer.status, isPayers);
   return { ...answer, transaction, member };
+}
+async function memberNamedBy({ body }, answer, { order, managerOf }) {
+  const payerSigned = order === void 0 ? answer.status === "settled" : body.origin === order.from && (answer.status === "settled" || answer.status === "refused" && usesId(answer.outcome));
+  if (!payerSigned) return void 0;
+  const asMember = body.origin - originOfMember(0);
+  return body.claim?.member ?? (asMember >= 0n ? Number(asMember) : managerOf(body.origin));
 }
 function answerWithoutTransaction(genesis, result, asked) {
   if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
@@ -4919,7 +4919,7 @@ function answerWithoutTransaction(genesis, result, asked) {
 function requirePayersMember(member, asked, status, isNamedByPayer) {
   if (asked.member !== void 0) {
     holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
-  } else if (asked.payment === void 0 ? status !== "settled" : !isNamedByPayer) {
+  } else if (!isNamedByPayer) {
     throw unprovable(
       `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`
     );
@@ -5010,7 +5010,7 @@ var GranaryClient = class {
         path: "/v1/transfers?voucher=true",
         headers: { "Idempotency-Key": JSON.stringify(key) },
         body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, payment: { order, manager } })
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order, managerOf: async () => manager })
       };
     });
     if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
@@ -5018,11 +5018,15 @@ var GranaryClient = class {
   }
   /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
   keyOutcome(key, options) {
-    return this.#keyed(options, async () => ({
+    return this.#keyed(options, async (signal) => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member })
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, {
+        key,
+        member: this.#member,
+        managerOf: async (origin) => (await this.#payer(origin, { ...options, signal })).manager
+      })
     }));
   }
   /** The value is undefined if it is proven that there is no such account. */
