@@ -10,8 +10,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -53,6 +55,7 @@ public record CsvTable(
                 || text.lines().limit(HEADER_WITHIN_LINES).anyMatch(first -> columnsNamedIn(first) == required.size());
         var others = new OtherReadings(required, parse);
         List<DecimalColumn> numbers = decimals.stream().map(DecimalColumn::new).toList();
+        var titles = new TreeMap<Long, List<String>>();
         long line = 1;
         List<String> columns = List.of();
         try (CSVParser parser = CSVParser.parse(text, format(separator))) {
@@ -69,7 +72,7 @@ public record CsvTable(
                     continue;
                 }
                 if (columns.isEmpty() && headed && filled == 1) {
-                    requireTitle(row.line(), String.join("", record).lines().toList(), others, errors);
+                    titles.put(row.line(), String.join("", record).lines().toList());
                     continue;
                 }
                 if (columns.isEmpty() && (headed || row.cells().stream().allMatch(NAME.asMatchPredicate()))) {
@@ -79,6 +82,9 @@ public record CsvTable(
                         errors.add(row.line(), fault.get() + ". " + headerRule());
                         return;
                     }
+                    List<String> header = columns;
+                    titles.forEach((first, lines) ->
+                            requireTitle(first, lines, title -> others.mayBeARow(title, header), errors));
                     continue;
                 }
                 columns = columns.isEmpty() ? required : columns;
@@ -87,7 +93,7 @@ public record CsvTable(
                 Supplier<String> written = () -> linesAt(text, (int) record.getCharacterPosition(), lines);
                 errors.check(named.line(), () -> {
                     if (lines > 1) {
-                        others.requireOneRow(named.line(), written.get().lines().toList());
+                        others.requireOneRow(named, written.get().lines().toList());
                     }
                     if (separator == ',') {
                         decimals.forEach(column -> others.requireUnsplit(named, column, written));
@@ -105,9 +111,10 @@ public record CsvTable(
         }
     }
 
-    private static void requireTitle(long firstLine, List<String> lines, OtherReadings others, RowErrors errors) {
+    private static void requireTitle(
+            long firstLine, List<String> lines, Predicate<String> mayBeARow, RowErrors errors) {
         IntStream.range(0, lines.size())
-                .filter(index -> others.mayBeARow(lines.get(index)))
+                .filter(index -> mayBeARow.test(lines.get(index)))
                 .forEach(
                         index -> errors.add(
                                 firstLine + index,

@@ -1,11 +1,14 @@
 package granary.member.csv;
 
 import granary.protocol.codec.MalformedException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds what the writer of a row may have meant other than what RFC 4180 reads, since many writers quote nothing.
@@ -23,31 +26,61 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
 
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
 
+    /** An IBAN is printed in at most this many groups, and an amount in fewer. */
+    private static final int MAX_GROUPS = 9;
+
+    private static final int MAX_WORDS = 24;
+
     /** Whether a line that is about to be taken for a title or for a part of a cell has the shape of a row. */
-    boolean mayBeARow(String line) {
+    boolean mayBeARow(String line, List<String> columns) {
         String bare = line.replace("\"", "").strip();
         List<String> cells =
                 CsvTable.SEPARATOR.splitAsStream(bare).map(String::strip).toList();
         long numbers = cells.stream().filter(NUMBER.asMatchPredicate()).count();
+        List<String> words = SPACES.splitAsStream(String.join(" ", cells).strip())
+                .limit(MAX_WORDS)
+                .toList();
         return (cells.size() >= required.size() && 2 * numbers >= required.size())
-                || isSound(new CsvRow(
-                        0,
-                        ',',
-                        required,
-                        SPACES.splitAsStream(bare).limit(required.size()).toList()));
+                || (words.stream().anyMatch(NUMBER.asMatchPredicate())
+                        && Stream.of(required, columns).anyMatch(order -> completeARow(Map.of(), words, order)));
+    }
+
+    /** Whether the words can fill the columns that are left. An optional one takes any number, and one other cell may have spaces. */
+    private boolean completeARow(Map<String, String> cells, List<String> words, List<String> columns) {
+        if (cells.size() == required.size()) {
+            return isSound(new CsvRow(
+                    0,
+                    ',',
+                    required,
+                    required.stream().map(name -> cells.getOrDefault(name, "")).toList()));
+        }
+        boolean needed = required.contains(columns.getFirst());
+        int groups = cells.values().stream().anyMatch(cell -> cell.contains(" ")) ? 1 : MAX_GROUPS;
+        List<String> rest = columns.stream()
+                .skip(1)
+                .dropWhile(next -> !needed && !required.contains(next))
+                .toList();
+        return IntStream.rangeClosed(needed ? 1 : 0, Math.min(words.size(), needed ? groups : MAX_WORDS))
+                .anyMatch(count -> {
+                    var more = new HashMap<>(cells);
+                    if (needed) {
+                        more.put(columns.getFirst(), String.join(" ", words.subList(0, count)));
+                    }
+                    return completeARow(more, words.subList(count, words.size()), rest);
+                });
     }
 
     /** A quote that begins one memo and an inch mark that ends a later one make one cell of all that is between them. */
-    void requireOneRow(long firstLine, List<String> lines) {
+    void requireOneRow(CsvRow row, List<String> lines) {
         int[] rows = IntStream.range(0, lines.size())
-                .filter(index -> mayBeARow(lines.get(index)))
+                .filter(index -> mayBeARow(lines.get(index), row.columns()))
                 .limit(2)
                 .toArray();
         if (rows.length > 1) {
             throw new MalformedException(
                     ("a quote makes line %d a part of this row's cell, but it looks like a row of its own. Put a cell that"
                                     + " has a quote in quotes, and double that quote. If it is one cell, put it on one line")
-                            .formatted(firstLine + rows[1]));
+                            .formatted(row.line() + rows[1]));
         }
     }
 

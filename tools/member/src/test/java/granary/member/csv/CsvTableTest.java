@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.trade.Amounts;
+import granary.protocol.codec.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,6 +110,31 @@ class CsvTableTest {
             })
     void aQuoteSwallowsNoRow(String text) throws IOException {
         assertThat(read(text)).singleElement().asString().contains("line 2", "line 3", "quote");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "7 1 250 USD\nto,amount,asset\n",
+                "7 1\u00a0250\u00a0000.50 USD ticket 4\nto,amount,asset\n",
+                "USD 7 1 250\nasset,to,amount\n",
+                "ticket 4 7 1250 USD\nmemo,to,amount,asset\n",
+                "to,amount,asset,memo\n8,1,USD,\"Big Red\n7 1 250 USD auger 10\"\n"
+            })
+    void aRowWithSpacesForSeparatorsIsNeverSkipped(String text) throws IOException {
+        var problems = new ArrayList<String>();
+
+        new CsvTable(List.of("to", "amount", "asset"), List.of("memo"), List.of("amount"), 1, true)
+                .read(
+                        Files.writeString(dir.resolve("file.csv"), text),
+                        (_, problem) -> problems.add(problem),
+                        row -> {
+                            MalformedException.require(row.text("asset").equals("USD"), "no such asset");
+                            return row.number("to") + Amounts.parse(row.decimal("amount"), 2);
+                        },
+                        (_, _) -> {});
+
+        assertThat(problems).singleElement().asString().contains("looks like a row");
     }
 
     @Test
