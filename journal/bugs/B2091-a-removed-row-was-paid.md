@@ -1,27 +1,53 @@
-# B2091: a row that an edit had removed was paid when the old file was retried (fixed in part)
+# B2091: a row that an edit had removed was paid when the old file was retried (fixed)
 
-Found by independent testing of the back office and its connectors, by a model.
+Found by independent testing of the back office and its connectors, by a model. Independent testing of the first fix, by a model, showed what that had missed.
 
 ## How it showed
 
 A scheduler's `pay` was killed. A clerk removed a disputed row and finished the run. The scheduler repeated its command, which paid that row and ended with 0.
+After the first fix the same still happened, with no fault, if the first try had failed its check for lack of funds.
 
 ## Cause
 
 Any file but the last version's was taken for a new edit. An edit that only removed refused rows was not recorded at all, so `--retry-refused` on the old file paid them.
+The first fix knew only the files that had opened a version.
 
 ## Fix
 
-A file that an earlier version had never pays again. It still gets its answer if it has nothing left to pay, and otherwise stops. Every edit opens a version.
-An option to go back was rejected: a scheduler's command would soon have it. The versions that 936464d3 recorded have their digests, so the rule covers them.
+Every edit opens a version, and a file is an edit only if it is later than the last version's file in all three ways:
 
-**Still open:** a run knows only the files that opened a version of it. One that was killed before that, that failed its check, as for lack of funds, or that only 0.2.0 had, still counts as an edit.
-Noting a file that fails its check would cover that case, but P43 promises that it sends nothing, so that was not built. `RacingRuns.aFileThatWasEditedBeforeItHadWrittenAnythingPaysNothingWhenItIsRetried` shows it.
+| It | Known from | Covers an old file that |
+|---|---|---|
+| Has opened no earlier version | the ledger | had begun to pay |
+| Was not saved earlier | its time of change, which each version records | never got as far as running, or is retried in another folder |
+| Was first tried later | a note in `DIR/tried-files`, in ledger time, which each version records too | failed its check or met an outage, and is exported or copied anew for each retry |
+
+Any other file still gets its answer if it has nothing left to pay, and otherwise stops. The note is written before the ledger is asked anything, so a file that fails its check still sends nothing.
+A file that is saved after a noted edit, and has the last version's rows again, opens a version too, since it removes what that edit added.
+A version that 936464d3 opened counts as saved and tried at its opening.
+
+These were rejected:
+
+- An option to go back. A scheduler's command would soon have it.
+- A note on the ledger for a file that fails its check. Such a file is promised to send nothing.
+- The folder's notes alone, with their digests in the next version. They miss a process that is killed as it starts, and an edit and a retry that are both made in other folders.
+- Times of change alone. A new export has a new one, two files can have the same, and a fast clock would make an old file look new.
+
+## What cannot be told from an edit
+
+Take a run that has paid `{A}`, and a file `{A, B}` that was saved after that one, in a folder with no note of it. A clerk who adds B brings about exactly that, and B must be paid.
+So does a scheduler whose first try left no trace here, if it then exports its old rows anew. The ledger, the folder, the file and the command are the same in both, so no program can pay in one and stop in the other.
+Likewise, `{A}` in a folder that never saw a failed `{A, B}` is the same as a renamed copy of a finished file, which must send nothing. `payment cancel` ends a run against any file.
 
 ## Cost
 
-An edit cannot be undone by paying the earlier file. The removed row is paid in a new run.
+- An edit cannot be undone by paying the earlier file. The removed row is paid in a new run.
+- A longer file that was saved before the run's present one, or on a slower clock, is refused until it is saved again or touched. The refusal gives the time.
+- An edit whose first try did not reach the ledger is dated by the local clock. If that was slow, its new rows may need a new run.
+- A named `pay` reads its file once more, and syncs two small notes. A file that never opens a version leaves its note of 16 bytes.
 
 ## Tests
 
-In `RacingRuns`: `aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried` and `anEditThatOnlyRemovesARefusedRowCountsToo`, which failed without the fix.
+In `RacingRuns`, all of which failed without their fix: `aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried`, `anEditThatOnlyRemovesARefusedRowCountsToo`,
+`aFileThatWasEditedBeforeItHadWrittenAnythingPaysNothingWhenItIsRetried`, `aFileThatFailedItsCheckPaysNothingAfterAnEditThoughItIsSavedAnew`,
+`aFileThatWasNeverTriedIsAnEditOnlyIfItWasSavedLater` and `anAddedRowThatFailedItsCheckIsRemovedByAnEditAndNotByARetryOfTheFirstFile`.

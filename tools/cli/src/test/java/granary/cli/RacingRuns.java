@@ -18,10 +18,10 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +30,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +52,7 @@ abstract class RacingRuns {
     private LedgerAccess ledger;
     private PaymentRuns first;
     private PaymentRuns second;
+    private int saves;
 
     private static final class Killed extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -153,7 +156,6 @@ abstract class RacingRuns {
     }
 
     @Test
-    @KnownBug(value = "B2091", failsWith = "the removed row's payee")
     void aFileThatWasEditedBeforeItHadWrittenAnythingPaysNothingWhenItIsRetried() {
         FileRun stopped = named(first, "unseen", row(237, 238, 5), row(237, 239, 5));
         stopped.look();
@@ -161,6 +163,46 @@ abstract class RacingRuns {
         finishes(stopped);
 
         assertThat(gains(239)).as("the removed row's payee").containsExactly(0L);
+    }
+
+    @Test
+    void aFileThatFailedItsCheckPaysNothingAfterAnEditThoughItIsSavedAnew() throws IOException {
+        granary.run("account freeze 242").done();
+        payAnew("checked", 240, 241, 242).wasStoppedInDoubt("frozen");
+        payAnew("checked", 240, 241).done();
+        granary.run("account thaw 242").done();
+
+        payAnew("checked", 240, 242, 241).wasStoppedInDoubt("an edit has replaced this file");
+        payAnew("checked", 240, 241, 241).done();
+        assertThat(gains(241, 242)).containsExactly(10L, 0L);
+    }
+
+    @Test
+    void aFileThatWasNeverTriedIsAnEditOnlyIfItWasSavedLater() throws IOException {
+        Path old = save("never.csv", 243, 244, 245);
+        payAnew("never", 243, 244).done();
+
+        granary.run("pay %s --run never", old).wasStoppedInDoubt("was saved before");
+        granary.run("pay %s --run never", old).wasStoppedInDoubt("was saved before");
+        assertThat(gains(245)).containsExactly(0L);
+        payAnew("never", 243, 244, 245).done();
+        assertThat(gains(244, 245)).containsExactly(5L, 5L);
+    }
+
+    @Test
+    void anAddedRowThatFailedItsCheckIsRemovedByAnEditAndNotByARetryOfTheFirstFile() throws IOException {
+        Path original = save("undone.csv", 246, 247);
+        granary.run("pay %s --run undone", original).done();
+        granary.run("account freeze 248").done();
+        payAnew("undone", 246, 247, 248).wasStoppedInDoubt("frozen");
+        payAnew("undone", 246, 247).done();
+        payAnew("undone", 246, 247, 248, 248).wasStoppedInDoubt("frozen");
+        granary.run("pay %s --run undone", original).done();
+        granary.run("account thaw 248").done();
+
+        payAnew("undone", 246, 247, 248).wasStoppedInDoubt("an edit has replaced this file");
+        payAnew("undone", 246, 247, 248, 248).done();
+        assertThat(gains(247, 248)).containsExactly(5L, 10L);
     }
 
     @Test
@@ -307,6 +349,19 @@ abstract class RacingRuns {
         assertThat(finished).isEqualTo(1);
         assertThat(gains(221, 222, 223)).containsOnly(500L);
         assertThat(gains(224).getFirst()).isIn(1L, 2L, 4L, 8L);
+    }
+
+    private Terminal.Ended payAnew(String run, long payer, long... payees) throws IOException {
+        return granary.run("pay %s --run %s", save(run + "-edited.csv", payer, payees), run);
+    }
+
+    /** Each file is dated a minute after the one before it. */
+    private Path save(String name, long payer, long... payees) throws IOException {
+        String text = LongStream.of(payees)
+                .mapToObj(payee -> "%d,%d,5,UNIT@0\n".formatted(payer, payee))
+                .collect(Collectors.joining("", "from,to,amount,asset\n", ""));
+        return Files.setLastModifiedTime(
+                Files.writeString(granary.dir().resolve(name), text), FileTime.from(++saves, TimeUnit.MINUTES));
     }
 
     private boolean finishes(FileRun run) {

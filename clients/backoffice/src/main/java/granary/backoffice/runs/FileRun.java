@@ -28,6 +28,10 @@ public final class FileRun {
     private final String name;
     private final boolean isNamed;
     private final boolean retryRefused;
+    private final FileTry tried;
+
+    /** How many versions the run had when this try last dated its file. */
+    private int versionsSeen = Integer.MAX_VALUE;
 
     /** A payment that is to be signed, under this id and with this claim. */
     public record Order(Payment payment, TransactionId id, Claim claim) {}
@@ -36,10 +40,12 @@ public final class FileRun {
     public static final class Look {
         private final RunHistory history;
         private final RunTally tally;
+        private final FileDates dates;
 
-        private Look(RunHistory history, RunTally tally) {
+        private Look(RunHistory history, RunTally tally, FileDates dates) {
             this.history = history;
             this.tally = tally;
+            this.dates = dates;
         }
 
         public RunTally tally() {
@@ -51,12 +57,13 @@ public final class FileRun {
         }
     }
 
-    FileRun(PaymentRuns runs, RunRows rows, String name, boolean isNamed, boolean retryRefused) {
+    FileRun(PaymentRuns runs, RunRows rows, String name, boolean isNamed, boolean retryRefused, FileTry tried) {
         this.runs = runs;
         this.rows = rows;
         this.name = name;
         this.isNamed = isNamed;
         this.retryRefused = retryRefused;
+        this.tried = tried;
         log = runs.log();
         names = runs.names();
     }
@@ -65,7 +72,7 @@ public final class FileRun {
         return name;
     }
 
-    /** Writes nothing. Throws a {@link RunStoppedException} if the run has to be named, or has left this file behind. */
+    /** Sends nothing. Throws a {@link RunStoppedException} if the run has to be named, or has left this file behind. */
     public Look look() {
         KeyView view = log.view();
         RunHistory history = runs.history(name, view);
@@ -78,14 +85,21 @@ public final class FileRun {
             }
             requireOwnPairs(history, owedIn(tally), view);
         }
+        FileDates dates = date(history, view);
+        if (!tally.strays().isEmpty()) {
+            tried.forget(rows.digest());
+        }
         // A retry of the file from before an edit cannot be told from a wish to undo the edit.
-        if (history.hasReplaced(rows.digest())
+        if (history.hasReplaced(rows.digest(), dates)
                 && !history.cancelled()
                 && tally.strays().isEmpty()
                 && (!tally.isFinal() || tally.inFlight())) {
-            throw RunStoppedException.replaced(name);
+            FileDates last = history.versions().getLast().opening().dates();
+            throw !history.hasHad(rows.digest()) && dates.triedMillis() > last.triedMillis()
+                    ? RunStoppedException.savedEarlier(name, last)
+                    : RunStoppedException.replaced(name);
         }
-        return new Look(history, tally);
+        return new Look(history, tally, dates);
     }
 
     /**
@@ -98,13 +112,14 @@ public final class FileRun {
     public RunTally pay(
             Look look, Function<List<Order>, List<Transaction>> sign, Consumer<Collection<KeyUse>> answered) {
         RunHistory history = look.history;
-        if (!needsWriting(history, look.tally)) {
+        if (!needsWriting(history, look.tally, look.dates)) {
             return look.tally;
         }
         if (!history.cancelled()) {
             mark(history, owedIn(look.tally));
-            if (items(history).isEmpty() || isRetry(history)) {
-                history = openNextVersion(history);
+            if (items(history).isEmpty() || isRetry(history) || undoesATriedEdit(history)) {
+                history = openNextVersion(history, datesToRecord(history, look.dates));
+                var _ = date(history, log.view());
             }
         }
         if (history.cancelled()) {
@@ -116,13 +131,46 @@ public final class FileRun {
         return payItems(history, look.tally, sign, answered);
     }
 
-    /** An edit is recorded even if it leaves nothing to pay, since it may have removed a refused row. */
-    private boolean needsWriting(RunHistory history, RunTally tally) {
+    /** The folder keeps its note of the file only until the ledger knows the file. */
+    private FileDates date(RunHistory history, KeyView view) {
+        if (history.versions().size() > versionsSeen) {
+            tried.overtakenBy(history.versions().getLast().opening().dates(), rows.digest(), view.timeMillis());
+        }
+        versionsSeen = history.versions().size();
+        FileDates dates = tried.note(rows.digest(), view.timeMillis());
+        if (history.hasHad(rows.digest()) || history.cancelled()) {
+            tried.forget(rows.digest());
+        }
+        return dates;
+    }
+
+    /** An edit is recorded even if it leaves nothing to pay, since it may have removed an unpaid row. */
+    private boolean needsWriting(RunHistory history, RunTally tally, FileDates dates) {
         boolean isNewEdit = history.last().isPresent()
                 && !history.cancelled()
-                && (!history.hasHad(rows.digest())
-                        || (history.hasReplaced(rows.digest()) && tally.settled() == rows.size()));
+                && (history.hasReplaced(rows.digest(), dates)
+                        ? tally.settled() == rows.size()
+                        : (!history.hasHad(rows.digest()) || undoesATriedEdit(history)));
         return tally.strays().isEmpty() && (!tally.isFinal() || tally.inFlight() || isNewEdit);
+    }
+
+    /** Whether this file was saved after an edit that only this folder knows of. */
+    private boolean undoesATriedEdit(RunHistory history) {
+        return history.last()
+                .filter(last -> tried.earlierFiles(rows.digest())
+                        .anyMatch(other -> other.mayBeAnEditOf(last.opening().dates())))
+                .isPresent();
+    }
+
+    /** A file that the run has had keeps the last version's dates, or its retry would replace an edit that waits for funds. */
+    private FileDates datesToRecord(RunHistory history, FileDates own) {
+        FileDates dates = history.last()
+                .map(last -> last.opening().dates())
+                .map(last -> history.hasHad(rows.digest()) ? last : own.notBefore(last))
+                .orElse(own);
+        return tried.earlierFiles(rows.digest())
+                .map(other -> own.triedAt(other.triedMillis() + 1))
+                .reduce(dates, FileDates::notBefore);
     }
 
     /** Whoever began the cancellation may have been killed, and the rows have no final answer until their keys are used. */
@@ -151,7 +199,7 @@ public final class FileRun {
     }
 
     /** Returns the history after one try. Another process may have opened that version, or paid a row that the file lacks. */
-    private RunHistory openNextVersion(RunHistory seen) {
+    private RunHistory openNextVersion(RunHistory seen, FileDates dates) {
         var _ = log.write(
                 seen.unused().stream()
                         .map(item -> new KeyedNote(item, KeyedNote.NO_CONTENT, WITHDRAWN))
@@ -171,7 +219,8 @@ public final class FileRun {
                 rows.size(),
                 rows.digestOf(match.owed()),
                 match.owed().size(),
-                retries);
+                retries,
+                dates);
         var _ = log.write(
                 opening.under(names.version(closed.id(), closed.versions().size())));
         return runs.history(name, log.view());

@@ -58,13 +58,19 @@ public final class PaymentRuns {
 
     /** Returns these rows in the named run, or else in the run of exactly these rows. It writes nothing yet. */
     public FileRun of(List<Payment> payments, Optional<String> name, boolean retryRefused) {
+        return of(payments, name, retryRefused, FileTry.ofRowsMadeNow());
+    }
+
+    /** Does the same for rows that were read from a file. */
+    public FileRun of(List<Payment> payments, Optional<String> name, boolean retryRefused, FileTry tried) {
         var rows = new RunRows(names, payments);
         return new FileRun(
                 this,
                 rows,
                 name.map(PaymentRuns::requireName).orElseGet(() -> nameOf(rows)),
                 name.isPresent(),
-                retryRefused);
+                retryRefused,
+                tried);
     }
 
     /** Waits until the log has what the member's other processes have reported. */

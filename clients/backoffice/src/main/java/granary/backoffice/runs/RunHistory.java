@@ -55,9 +55,11 @@ record RunHistory(
         return versions.stream().anyMatch(version -> version.opening().file().equals(file));
     }
 
-    /** Whether the run has gone on from this file to another. */
-    boolean hasReplaced(Fingerprint file) {
-        return hasHad(file) && !versions.getLast().opening().file().equals(file);
+    /** Whether the run has gone on to a later file than this one. */
+    boolean hasReplaced(Fingerprint file, FileDates dates) {
+        return last().map(RunVersion::opening)
+                .filter(last -> !last.file().equals(file) && (hasHad(file) || !dates.mayBeAnEditOf(last.dates())))
+                .isPresent();
     }
 
     /** Returns the keys under which the run may still pay. */

@@ -1,5 +1,7 @@
 package granary.backoffice.runs;
 
+import java.time.Instant;
+
 /** A file cannot be paid as it stands, because of what this or another run has done. Some of its rows may have been paid. */
 public final class RunStoppedException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -20,6 +22,12 @@ public final class RunStoppedException extends RuntimeException {
         return new RunStoppedException("""
                 an edit has replaced this file in the run %s, so nothing more was signed. Go on with the edited file.
                 To pay a row that the edit removed, put that row alone in a run with a new name""".formatted(name));
+    }
+
+    static RunStoppedException savedEarlier(String name, FileDates last) {
+        return new RunStoppedException("""
+                this file was saved before the one that the run %s has now, which is dated %s, so nothing more was signed.
+                Go on with that one. If this one is the edit after all, save it again, or give it a later time with touch""".formatted(name, Instant.ofEpochMilli(last.savedMillis())));
     }
 
     static RunStoppedException overtaken(String name) {

@@ -25,15 +25,24 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
      * @param file the digest of all the file's rows
      * @param owed the digest of those that are its items
      * @param retries whether the refusals before this version are set aside
+     * @param dates a file must be later than these to be an edit
      */
-    record Opening(Fingerprint file, int rows, Fingerprint owed, int items, boolean retries) {
+    record Opening(Fingerprint file, int rows, Fingerprint owed, int items, boolean retries, FileDates dates) {
         /** Returns nothing if the key was used to cancel the run. */
         static Optional<Opening> in(KeyUse use) {
             if (Note.in(use).orElseThrow() instanceof Note.Other(Bytes content)) {
                 var in = new LayoutReader(content.array());
-                return Optional.of(new Opening(use.fingerprint(), in.i32(), Fingerprint.read(in), in.i32(), in.flag()));
+                return Optional.of(new Opening(
+                        use.fingerprint(), in.i32(), Fingerprint.read(in), in.i32(), in.flag(), datesIn(in, use)));
             }
             return Optional.empty();
+        }
+
+        /** An earlier release recorded none, and its file was there just before the opening. */
+        private static FileDates datesIn(LayoutReader in, KeyUse opening) {
+            return in.remaining() > 0
+                    ? FileDates.read(in)
+                    : new FileDates(opening.timeMillis() - 1, opening.timeMillis() - 1);
         }
 
         KeyedNote under(PaymentKey key) {
@@ -42,6 +51,7 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
                     .put(owed)
                     .i32(items)
                     .flag(retries)
+                    .put(dates)
                     .toArray();
             return new KeyedNote(key, file, new Note.Other(Bytes.wrap(content)));
         }

@@ -1,6 +1,7 @@
 package granary.cli.pay;
 
 import granary.backoffice.runs.FileRun;
+import granary.backoffice.runs.FileTry;
 import granary.backoffice.runs.Payment;
 import granary.backoffice.runs.PaymentRuns;
 import granary.backoffice.runs.RowOutcome;
@@ -42,22 +43,24 @@ final class CsvRun {
         timeout = options.timeout.duration();
     }
 
-    Ending call() throws IOException {
+    Ending call(FileTry tried) throws IOException {
         Optional<String> name = Optional.ofNullable(options.runName).map(PaymentRuns::requireName);
         var runs = new PaymentRuns(session.paymentKeys(KeyLog.RUNS, timeout, common::progress), timeout);
         runs.catchUp();
         var problems = new FileProblems();
         List<PaymentRow> rows = PaymentCsv.read(options.file, proofBundle()::scale, problems);
+        tried.requireUnchanged(options.file);
         List<Payment> payments = rows.stream().map(PaymentRow::payment).toList();
         options.requireWritableReport();
         var validator = new RowValidator(
                 session.client(), timeout, ledger.wallet().with(new KeyNames(common).signers(options.keys)));
         if (!problems.isEmpty()) {
+            tried.forgetBytes();
             validator.validateAccounts(rows, problems);
             throw refusal(problems);
         }
         try {
-            return checkAndPay(runs.of(payments, name, options.retryRefused), rows, validator);
+            return checkAndPay(runs.of(payments, name, options.retryRefused, tried), rows, validator);
         } catch (RunStoppedException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
         }

@@ -1,5 +1,6 @@
 package granary.cli.pay;
 
+import granary.backoffice.runs.FileTry;
 import granary.cli.ending.Ending;
 import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,9 +81,10 @@ public final class PayCommand extends BaseCommand implements RepeatableCommand {
             }
             return new PaymentInitiationRun(this).call();
         }
+        var tried = FileTry.begin(common.dir(), Optional.ofNullable(runName), file, onlyCheck);
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember())) {
-            return new CsvRun(this, ledger, session).call();
+            return new CsvRun(this, ledger, session).call(tried);
         }
     }
 
