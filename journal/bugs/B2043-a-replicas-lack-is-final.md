@@ -39,4 +39,4 @@ Found by independent testing of the fix, by a model. A begun bulk was still refu
 
 `InterbankIT` has the missing file and the outdated route.
 
-What is left is open as [B2218](B2218-an-owners-replica-lacks-one-route.md).
+What was left is [B2218](B2218-an-owners-replica-lacks-one-route.md).

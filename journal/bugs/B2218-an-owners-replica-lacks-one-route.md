@@ -1,6 +1,6 @@
-# B2218: an owner's replica that lacks one route ends a begun bulk's transfers
+# B2218: an owner's replica that lacked one route ended a begun bulk's transfers
 
-**Open.** It is what the fix of [B2043](B2043-a-replicas-lack-is-final.md) left, and was noted during that work, by a model.
+Fixed. It is what the fix of [B2043](B2043-a-replicas-lack-is-final.md) left, and was noted during that work, by a model.
 
 ## How it showed
 
@@ -8,14 +8,20 @@ A bulk had begun. Its retry met a route's owner whose `routes.json` was from bef
 
 ## Cause
 
-Such a replica answers exactly as an owner that has withdrawn the route, and the payer's gateway writes that refusal on the ledger.
+Such a replica answered exactly as an owner that had withdrawn the route, and the payer's gateway wrote that refusal on the ledger.
 
-## What is left to try
+## Fix
 
-Leaving every refusal open was rejected, since a bulk would then never end after a withdrawal.
+A route that an owner lacks is refused for good only if its withdrawal is on record. `route remove` writes that to `withdrawn-routes.json`, as does a `route add` that replaces the route. Adding it again deletes the record.
+Any other refusal for want of a route has `Retry-After`, which replaces the special case for a missing file.
 
-`route remove` could record the withdrawal in the file, so that only a recorded one is final. That has not been tried. Routes that were removed earlier, or by hand, would have no record.
+Leaving every refusal open was rejected, since a bulk would then never end after a withdrawal. So was a mark in `routes.json`, since the last release would take such an entry for a route that is in force.
+
+## Cost
+
+After a route was removed by hand or by an earlier release, a begun bulk's transfers stay open until `not_after` or a cancellation.
+A replica that has seen a withdrawal, but not that the route was added again, still ends them. That is a decision which the owner did make.
 
 ## Test
 
-`InterbankIT.anOwnersReplicaThatLacksOneRouteLeavesABulkForOneThatHasIt` is expected to fail.
+`InterbankIT.anOwnersReplicaThatLacksOneRouteLeavesABulkForOneThatHasIt` failed without the fix.

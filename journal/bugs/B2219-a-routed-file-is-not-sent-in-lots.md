@@ -1,6 +1,6 @@
-# B2219: a routed `pain.001` of very many payers is not sent in lots
+# B2219: a routed `pain.001` of very many payers was not sent in lots
 
-**Open.** It is what the fix of [B2214](B2214-routed-bulk-of-many-payers.md) left, and was noted during that work, by a model.
+Fixed. It is what the fix of [B2214](B2214-routed-bulk-of-many-payers.md) left, and was noted during that work, by a model.
 
 ## How it showed
 
@@ -10,12 +10,17 @@ B2214's bulk used up the owner's allowance in that way after 4,972 signatures, a
 
 ## Cause
 
-`FilePayer` has all open payments signed before it sends any. An owner signs apart for each set of signers, and its allowance is earned back only as payments run.
+`FilePayer` had all open payments signed before it sent any. An owner signs apart for each set of signers, and its allowance is earned back only as payments run.
 
-## What is left to try
+## Fix
 
-No fix has been tried. `PaymentPlan` could defer all but 256 sets of signers for each route to a later attempt, as a bulk does. A payment that depends on a deferred one must then wait too.
+The rule for a lot has moved to `PaymentRouter`, and files share it with bulks. `PaymentPlan` defers all but 256 sets of signers for each route to its next attempt.
+A payment that waits for room in its route was deferred already, so it needed no change.
+
+## Cost
+
+Each lot takes a block, and a read of the accounts of the payments that are still open.
 
 ## Test
 
-`InterbankIT.aPaymentInitiationOfManyPayersIsSentInLotsToo` is expected to fail. It shows that there are no lots, and does not reach `over-quota`.
+`InterbankIT.aPaymentInitiationOfManyPayersIsSentInLotsToo` failed without the fix. It does not reach `over-quota`.

@@ -35,7 +35,6 @@ import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,6 +55,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -329,6 +329,63 @@ class InterbankIT extends GatewayFixture {
                 .containsExactly("refused:no-route", "settled");
     }
 
+    /** B2260. */
+    @Test
+    void anOwnerThatDeclinesLeavesOnlyItsOwnPaymentsOfAFilePending() throws IOException {
+        south.offerRouteTo(north);
+        var routed = new BankMessage.Payment("A", south.customer, "1.00");
+        var domestic = new BankMessage.Payment("B", north.open(north.asset, ""), "1.00");
+        var tooLarge = new BankMessage.Payment("C", south.customer, "600.00");
+        south.terminal.offline("route remove %s %s", north.asset, south.asset).done();
+
+        assertThat(initiate("declined", routed, domestic, tooLarge)).isEqualTo("PDNG PDNG ED05 ACSC RJCT ED05");
+        south.terminal.run("route add --in %d --out %d", south.in, south.out).done();
+        assertThat(initiate("declined", routed, domestic, tooLarge)).isEqualTo("PART ACSC ACSC RJCT ED05");
+    }
+
+    /** B2261. */
+    @Test
+    void routesThatAreAddedAtOnceAreAllKept() {
+        List<Long> accounts = IntStream.range(0, 8)
+                .mapToObj(issuer -> {
+                    define(code + "@" + issuer, issuer);
+                    return south.open(code + "@" + issuer, " --owner route");
+                })
+                .toList();
+
+        try (var threads = Executors.newCachedThreadPool()) {
+            accounts.stream()
+                    .map(in -> CompletableFuture.supplyAsync(
+                            () -> south.terminal.run("route add --in %d --out %d", in, south.out), threads))
+                    .toList()
+                    .forEach(added -> added.join().done());
+        }
+
+        assertThat(new RouteFile(south.terminal.dir()).read().all()).hasSize(8);
+    }
+
+    /** B2262. */
+    @Test
+    void aRouteWithSeveralKeysIsSignedByThoseThatItsOwnersGatewayHas() throws IOException {
+        south.offerRouteTo(north);
+        PublicKey elsewhere = keyIn(0);
+        for (long account : List.of(south.in, south.out)) {
+            south.terminal
+                    .run("account rekey %d --owner %s --owner route --threshold 1", account, elsewhere)
+                    .done();
+        }
+        assertThat(keyIn(south.out)).isEqualTo(elsewhere);
+        String id = " --id " + TransactionId.at(System.currentTimeMillis(), new SecureRandom());
+
+        north.pay(south.customer, "1.00", id).done();
+        north.pay(south.customer, "1.00", id).done();
+        north.caller("pay --may sign")
+                .signed(BULK, bulk(2, _ -> transfer(north.customer, south.customer, "1.00")))
+                .ok();
+
+        assertThat(balances(south.customer)).containsExactly("1003.00");
+    }
+
     /** B2043. */
     @Test
     void aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem() throws IOException {
@@ -370,8 +427,8 @@ class InterbankIT extends GatewayFixture {
                         .timeMillis());
     }
 
+    /** B2219. */
     @Test
-    @KnownBug(value = "B2219", failsWith = "the payee's balance at the last signature")
     void aPaymentInitiationOfManyPayersIsSentInLotsToo() throws IOException {
         importPayersWithARoute(6000);
         var signatures = new AtomicInteger();
@@ -423,7 +480,6 @@ class InterbankIT extends GatewayFixture {
 
     /** The owner's folder stands for a replica whose file is from before the route was added. */
     @Test
-    @KnownBug(value = "B2218", failsWith = "refused:no-route")
     void anOwnersReplicaThatLacksOneRouteLeavesABulkForOneThatHasIt() throws IOException {
         String savings = code + "@42";
         define(savings, 42);

@@ -164,16 +164,13 @@ public record FilePayer(
                     .map(index -> file.transfers().get(undecided.get(index)))
                     .toList();
             var plan = PaymentPlan.toSign(this, attempt.view(), payments, open.forgotten());
-            for (int place = 0; place < payments.size(); place++) {
-                pending.set(
-                        undecided.get(attempt.open().get(place)),
-                        plan.steps().get(place) instanceof PaymentPlan.Leave left
-                                ? foreseen(left, payments.get(place))
-                                : new PaymentStatus.Pending());
-            }
+            attempt.open().forEach(index -> pending.set(undecided.get(index), new PaymentStatus.Pending()));
             plan.spend(counted);
             mandate.requireInForce();
-            return plan.sign(attempt);
+            return plan.sign(attempt, (index, left) -> {
+                int position = undecided.get(index);
+                pending.set(position, foreseen(left, file.transfers().get(position)));
+            });
         });
         for (int index = 0; index < answers.size(); index++) {
             if (answers.get(index) instanceof KeyAnswer.Used(KeyUse use, Optional<KeyAnswer.Own> own)) {

@@ -28,6 +28,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * What is to be signed for some of a file's payments, as of one view: a transfer or a note for each. It binds nobody,
@@ -55,11 +59,13 @@ final class PaymentPlan {
         }
     }
 
-    /** This folder lacks an IBAN, a key or a route that another may have, so the payment stays undecided. */
+    /** This folder lacks an IBAN, a key or a route that another may have, or a route's owner declines, so the payment stays undecided. */
     record Leave(Declined lack) implements Step {}
 
     /** Its route can carry it, but not beside the payments before it, of which the ledger may refuse some. */
     record Wait(Pay pay) implements Step {}
+
+    private record Unsigned(int index, Pay pay, TransactionBody body) {}
 
     private final FilePayer payer;
     private final KeyView view;
@@ -138,30 +144,72 @@ final class PaymentPlan {
         }
     }
 
-    /** The plan must be of the attempt's view and of its open keys, in their order. It may wait for routes' owners. */
-    List<Transaction> sign(Attempt attempt) {
-        var signersOf = new HashMap<Long, List<Signer>>();
-        var transfers = new ArrayList<TransactionBody>();
+    /**
+     * The plan must be of the attempt's view and of its open keys, in their order. It may wait for routes' owners.
+     *
+     * @param left is told the index of each key that stays unused, and why
+     */
+    List<Transaction> sign(Attempt attempt, BiConsumer<Integer, Leave> left) {
+        BiConsumer<Integer, Leave> leave = left.andThen((index, _) -> attempt.leave(index));
+        Predicate<TransactionBody> lot = router.newLot();
+        var transfers = new ArrayList<Unsigned>();
         var notes = new ArrayList<TransactionBody>();
         for (int place = 0; place < steps.size(); place++) {
             int index = attempt.open().get(place);
             switch (steps.get(place)) {
                 case Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) ->
                     notes.add(attempt.note(index, fingerprint, guards, record.toNote()));
-                case Leave _ -> attempt.leave(index);
+                case Leave lack -> leave.accept(index, lack);
                 case Wait _ -> attempt.defer(index);
                 case Pay pay -> {
-                    signersOf.put(pay.payable.transfer().from(), pay.payable.signers());
-                    transfers.add(body(pay, attempt, index));
+                    TransactionBody body = body(pay, attempt, index);
+                    if (lot.test(body)) {
+                        transfers.add(new Unsigned(index, pay, body));
+                    } else {
+                        attempt.defer(index);
+                    }
                 }
             }
         }
-        router.ownersOf(transfers).forEach(owner -> payer.mandate().waitFor(owner.url()));
-        var signed = new ArrayList<>(
-                router.sign(transfers, body -> Objects.requireNonNull(signersOf.get(body.origin())), payer.timeLeft()));
+        var signed = new ArrayList<>(signUnlessDeclined(transfers, leave));
         signed.addAll(attempt.signNotes(notes));
         payer.mandate().signed(signed.stream().map(Transaction::key).toList());
         return signed;
+    }
+
+    /**
+     * An owner declines all that it is shown together, though its reason may be one debtor. Its refusal decides nothing,
+     * since another folder may have the route that has replaced this one.
+     */
+    private List<Transaction> signUnlessDeclined(List<Unsigned> transfers, BiConsumer<Integer, Leave> leave) {
+        try {
+            return signAll(transfers);
+        } catch (TradeException declined) {
+            if (declined.reason() != TradeException.Reason.NO_ROUTE) {
+                throw declined;
+            }
+            Collection<List<Unsigned>> groups = transfers.stream()
+                    .collect(
+                            Collectors.groupingBy(one -> one.pay.route.map(route -> List.of(route, one.body.origin()))))
+                    .values();
+            if (groups.size() > 1) {
+                return groups.stream()
+                        .flatMap(group -> signUnlessDeclined(group, leave).stream())
+                        .toList();
+            }
+            String why =
+                    String.valueOf(declined.getMessage()).replaceFirst("^the route's gateway at \\S+", "its gateway");
+            transfers.forEach(one -> leave.accept(one.index, new Leave(new Declined(Reason.SETTLEMENT_FAILED, why))));
+            return List.of();
+        }
+    }
+
+    private List<Transaction> signAll(List<Unsigned> transfers) {
+        var signersOf = new HashMap<Long, List<Signer>>();
+        transfers.forEach(one -> signersOf.put(one.body.origin(), one.pay.payable.signers()));
+        List<TransactionBody> bodies = transfers.stream().map(Unsigned::body).toList();
+        router.ownersOf(bodies).forEach(owner -> payer.mandate().waitFor(owner.url()));
+        return router.sign(bodies, body -> Objects.requireNonNull(signersOf.get(body.origin())), payer.timeLeft());
     }
 
     private TransactionBody body(Pay pay, Attempt attempt, int index) {

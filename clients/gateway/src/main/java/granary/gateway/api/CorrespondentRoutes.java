@@ -26,7 +26,6 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -43,12 +42,12 @@ public record CorrespondentRoutes(
         routes.post("/v1/routes/sign", admission.admit(RequestClass.ROUTING, this::sign, "wait"));
     }
 
-    /** A refusal that rests on this replica's clock, keys or missing file says that it may pass. */
+    /** A refusal that rests on this replica's clock, keys or routes says that it may pass. */
     private void sign(ApiCall call) {
         try {
             checkAndSign(call);
         } catch (TradeException declined) {
-            if (declined.isLocal() || Files.notExists(routeFile.path())) {
+            if (declined.isLocal()) {
                 call.context().header("Retry-After", "1");
             }
             throw declined;
@@ -66,8 +65,12 @@ public record CorrespondentRoutes(
                 .map(CorrespondentRoutes::body)
                 .toList();
         ProofBundle proofBundle = services.proofBundle(call);
-        var signer =
-                new RouteSigner(routes(), proofBundle, wallet, PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
+        var signer = new RouteSigner(
+                routes(),
+                routeFile::withdrawn,
+                proofBundle,
+                wallet,
+                PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
         var spending = new SpendingTotal(call.grant());
         for (TransactionBody body : bodies) {
             Route route = signer.routeOf(body);

@@ -12,7 +12,6 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestFields;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.PublicKey;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,6 @@ import tools.jackson.databind.JsonNode;
 
 /** One transfer, or those of a bulk. A transfer goes by a route if the payee holds another bank's money. */
 final class TransfersRequest implements PaymentRequest {
-    /** An owner signs apart for each set of signers, and refuses after a few thousand signatures that have not run. */
-    private static final int SIGNER_SETS_PER_LOT = 256;
-
     private final SigningMeans means;
     private final ApiCall call;
     private final List<TransferOrder> orders;
@@ -129,7 +126,7 @@ final class TransfersRequest implements PaymentRequest {
         }));
         routed.keySet().retainAll(bodies.keySet());
         reserveRoutes(bodies, router, known, begun);
-        keepOneLot(bodies, begun);
+        keepOneLot(bodies, router.newLot(), begun);
         return signedByOwners(bodies, router, known, begun);
     }
 
@@ -193,21 +190,15 @@ final class TransfersRequest implements PaymentRequest {
         });
     }
 
-    private void keepOneLot(SortedMap<Integer, TransactionBody> bodies, Optional<Begun> begun) {
-        var lots = new HashMap<Route, Set<List<PublicKey>>>();
-        routed.forEach((place, route) -> {
+    private void keepOneLot(
+            SortedMap<Integer, TransactionBody> bodies, Predicate<TransactionBody> lot, Optional<Begun> begun) {
+        for (int place : routed.keySet()) {
             TransactionBody body = bodies.get(place);
-            if (body == null || route.gateway().isEmpty()) {
-                return;
-            }
-            Set<List<PublicKey>> lot = lots.computeIfAbsent(route, _ -> new HashSet<>());
-            if (lot.size() < SIGNER_SETS_PER_LOT) {
-                lot.add(body.signers());
-            } else if (!lot.contains(body.signers())) {
+            if (body != null && !lot.test(body)) {
                 bodies.remove(place);
                 begun.ifPresent(rest -> rest.defer(place));
             }
-        });
+        }
     }
 
     /** An owner declines all that it is shown together, though its reason may be one payer. */

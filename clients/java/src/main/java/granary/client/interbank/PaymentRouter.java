@@ -16,10 +16,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -34,10 +37,16 @@ public final class PaymentRouter {
      */
     private static final int MAX_WITHOUT_TURN = 1024;
 
+    /** An owner signs apart for each set of signers, and refuses after a few thousand signatures that have not run. */
+    private static final int SIGNER_SETS_PER_LOT = 256;
+
     private final RouteTable routes;
     private final ProofBundle proofBundle;
     private final Wallet wallet;
     private final Map<Route, Long> admitted = new HashMap<>();
+    private final Set<RouteKey> lackedByOwners = new HashSet<>();
+
+    private record RouteKey(Route route, PublicKey key) {}
 
     public PaymentRouter(RouteTable routes, ProofBundle proofBundle, Wallet wallet) {
         this.routes = routes;
@@ -80,11 +89,15 @@ public final class PaymentRouter {
 
     /** Replaces a body's one transfer by the route's two legs. The id, the reference, the memo and the claim stay. */
     public TransactionBody through(Route route, TransactionBody direct) {
+        return through(route, direct, direct.signers());
+    }
+
+    private TransactionBody through(Route route, TransactionBody direct, List<PublicKey> payersKeys) {
         return new TransactionBody(
                 direct.networkTag(),
                 direct.id(),
                 direct.origin(),
-                Stream.concat(direct.signers().stream(), ownersKeys(route).stream())
+                Stream.concat(payersKeys.stream(), ownersKeys(route).stream())
                         .distinct()
                         .toList(),
                 route.legs(Route.paymentIn(direct)),
@@ -100,6 +113,17 @@ public final class PaymentRouter {
                 .distinct()
                 .sorted(Comparator.comparing(RouteGateway::url))
                 .toList();
+    }
+
+    /** Returns a new lot, which takes bodies while their routes' owners can sign them all. The others must wait until it has run. */
+    public Predicate<TransactionBody> newLot() {
+        var lots = new HashMap<Route, Set<List<PublicKey>>>();
+        return body -> routes.carrying(body)
+                .filter(route -> route.gateway().isPresent())
+                .map(route -> lots.computeIfAbsent(route, _ -> new HashSet<>()))
+                .map(lot ->
+                        lot.contains(body.signers()) || (lot.size() < SIGNER_SETS_PER_LOT && lot.add(body.signers())))
+                .orElse(true);
     }
 
     /** Signs plain transfers and routed ones, and returns them in the order given. */
@@ -118,7 +142,7 @@ public final class PaymentRouter {
         long endNanos = System.nanoTime() + maxWait().toNanos();
         Supplier<Duration> left =
                 () -> Collections.min(List.of(timeLeft.get(), Duration.ofNanos(endNanos - System.nanoTime())));
-        Supplier<List<Transaction>> signing = () -> signGroups(bodies, payersOf, left);
+        Supplier<List<Transaction>> signing = () -> signWithOwnersKeys(bodies, payersOf, left);
         if (bodies.size() > MAX_WITHOUT_TURN) {
             for (RouteGateway owner : ownersOf(bodies)) {
                 Supplier<List<Transaction>> inner = signing;
@@ -130,6 +154,39 @@ public final class PaymentRouter {
 
     private Duration maxWait() {
         return Duration.ofMillis(proofBundle.genesis().timing().idWindowMillis() / 2);
+    }
+
+    /** A body names its signers, and only a refusal shows which of a route's keys its owner's gateway lacks. */
+    private List<Transaction> signWithOwnersKeys(
+            List<TransactionBody> bodies,
+            Function<TransactionBody, List<Signer>> payersOf,
+            Supplier<Duration> timeLeft) {
+        while (true) {
+            int lacked = lackedByOwners.size();
+            try {
+                return signGroups(
+                        lacked == 0
+                                ? bodies
+                                : bodies.stream()
+                                        .map(body -> withOwnersKeys(body, payersOf.apply(body)))
+                                        .toList(),
+                        payersOf,
+                        timeLeft);
+            } catch (TradeException declined) {
+                if (lackedByOwners.size() == lacked
+                        || !lackedByOwners.stream().map(RouteKey::route).allMatch(this::hasEnoughKeys)) {
+                    lackedByOwners.clear();
+                    throw declined;
+                }
+            }
+        }
+    }
+
+    private TransactionBody withOwnersKeys(TransactionBody body, List<Signer> payers) {
+        return routes.carrying(body)
+                .map(route -> through(
+                        route, body, payers.stream().map(Signer::publicKey).toList()))
+                .orElse(body);
     }
 
     private List<Transaction> signGroups(
@@ -155,8 +212,8 @@ public final class PaymentRouter {
     }
 
     private void admit(Transfer payment, Route route) {
-        Account out = route.requireUsable(proofBundle);
-        if (ownersKeys(route).size() < out.keys().threshold()) {
+        var _ = route.requireUsable(proofBundle);
+        if (!hasEnoughKeys(route)) {
             throw TradeException.lacking(
                     TradeException.Reason.NO_ROUTE,
                     route
@@ -178,16 +235,25 @@ public final class PaymentRouter {
         admitted.merge(route, Math.max(0, payment.amount()), Long::sum);
     }
 
+    private boolean hasEnoughKeys(Route route) {
+        return ownersKeys(route).size()
+                >= proofBundle.account(route.out()).keys().threshold();
+    }
+
     private List<PublicKey> ownersKeys(Route route) {
         Account out = proofBundle.account(route.out());
         return route.gateway().isPresent()
-                ? out.keys().keys().subList(0, out.keys().threshold())
+                ? out.keys().keys().stream()
+                        .filter(key -> !lackedByOwners.contains(new RouteKey(route, key)))
+                        .limit(out.keys().threshold())
+                        .toList()
                 : wallet.signersFor(out).stream().map(Signer::publicKey).toList();
     }
 
     private Signer ownersSigner(Route route, PublicKey key, List<TransactionBody> bodies, Supplier<Duration> timeLeft) {
         return route.gateway()
-                .map(gateway -> gateway.signerOf(key, bodies, timeLeft))
+                .map(gateway ->
+                        gateway.signerOf(key, bodies, timeLeft, () -> lackedByOwners.add(new RouteKey(route, key))))
                 .orElseGet(() -> wallet.signer(route.out(), key).orElseThrow());
     }
 }

@@ -100,8 +100,12 @@ public final class RouteGateway {
         }
     }
 
-    /** Returns a remote signer that can sign only these bodies, together and in this order. */
-    Signer signerOf(PublicKey key, List<TransactionBody> bodies, Supplier<Duration> timeLeft) {
+    /**
+     * Returns a remote signer that can sign only these bodies, together and in this order.
+     *
+     * @param keyLacked is run before a refusal is thrown whose reason is that the gateway lacks this key
+     */
+    Signer signerOf(PublicKey key, List<TransactionBody> bodies, Supplier<Duration> timeLeft, Runnable keyLacked) {
         return new Signer() {
             @Override
             public PublicKey publicKey() {
@@ -110,14 +114,14 @@ public final class RouteGateway {
 
             @Override
             public Signature sign(byte[] message) {
-                return signatureIn(ask(key, bodies, timeLeft.get()))
+                return signatureIn(ask(key, bodies, timeLeft.get(), keyLacked))
                         .filter(signature -> Ed25519.SCHEME.verify(key, message, signature))
                         .orElseThrow(() -> unavailable("its signature is false"));
             }
         };
     }
 
-    private JsonNode ask(PublicKey key, List<TransactionBody> bodies, Duration timeLeft) {
+    private JsonNode ask(PublicKey key, List<TransactionBody> bodies, Duration timeLeft, Runnable keyLacked) {
         if (!timeLeft.isPositive()) {
             throw unavailable("the time for all its signatures has run out");
         }
@@ -139,6 +143,9 @@ public final class RouteGateway {
             String detail = SafeText.of(answer.path("detail").asString("it gave no reason"));
             if (!answer.path("retry").asString("").equals("corrected")) {
                 throw unavailable(detail);
+            }
+            if (detail.endsWith(RouteSigner.LACKS_KEY)) {
+                keyLacked.run();
             }
             String declines = "the route's gateway at " + url + " declines: " + detail;
             // Only a lasting 422 is about the payments. Any other status is about this folder's token or address for

@@ -15,6 +15,7 @@ import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,11 @@ import java.util.stream.Stream;
  * thread-safe.
  */
 public final class RouteSigner {
+    /** A refusal that ends so tells the payer to try another of the route's keys. Every release says it in these words. */
+    static final String LACKS_KEY = " with that key";
+
     private final RouteTable routes;
+    private final Supplier<RouteTable> withdrawn;
     private final ProofBundle proofBundle;
     private final Wallet wallet;
     private final PublicKey key;
@@ -31,8 +36,10 @@ public final class RouteSigner {
     private Optional<Signer> signer = Optional.empty();
 
     /** The proof bundle must be fresh, since the checks depend on the accounts' current keys. */
-    public RouteSigner(RouteTable routes, ProofBundle proofBundle, Wallet wallet, PublicKey key) {
+    public RouteSigner(
+            RouteTable routes, Supplier<RouteTable> withdrawn, ProofBundle proofBundle, Wallet wallet, PublicKey key) {
         this.routes = routes;
+        this.withdrawn = withdrawn;
         this.proofBundle = proofBundle;
         this.wallet = wallet;
         this.key = key;
@@ -42,7 +49,10 @@ public final class RouteSigner {
     public Route routeOf(TransactionBody body) {
         return routes.carrying(body)
                 .filter(route -> route.gateway().isEmpty())
-                .orElseThrow(() -> declined("that is not one payment by one of this gateway's own routes"));
+                .orElseThrow(() -> withdrawn.get().carrying(body).isPresent()
+                        ? declined("its owner has withdrawn that route")
+                        : TradeException.lacking(
+                                Reason.NO_ROUTE, "that is not one payment by one of this gateway's own routes"));
     }
 
     /** Adds a body to those that will be signed, or throws {@link TradeException}. */
@@ -71,7 +81,7 @@ public final class RouteSigner {
                 .flatMap(wanted -> wallet.signer(route.out(), wanted).stream())
                 .findFirst()
                 .orElseThrow(() -> TradeException.lacking(
-                        Reason.NO_ROUTE, "this gateway does not sign for " + route + " with that key")));
+                        Reason.NO_ROUTE, "this gateway does not sign for " + route + LACKS_KEY)));
         admitted.add(body);
     }
 

@@ -8,7 +8,6 @@ import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
-import granary.cli.terminal.UserFiles;
 import granary.client.interbank.Route;
 import granary.client.interbank.RouteFile;
 import granary.client.interbank.RouteGateway;
@@ -81,10 +80,8 @@ public final class RouteCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 ProofBundle proofBundle = session.proofBundle(timeout.deadline());
-                RouteTable routes = new RouteFile(common.dir())
-                        .read()
-                        .with(Route.of(in, out, signer, proofBundle, ledger.wallet()));
-                write(common, routes);
+                Route route = Route.of(in, out, signer, proofBundle, ledger.wallet());
+                RouteTable routes = new RouteFile(common.dir()).change(old -> old.with(route));
                 show(common, routes, proofBundle);
                 return ExitCode.DONE;
             }
@@ -115,11 +112,11 @@ public final class RouteCommand extends BaseCommand {
 
         @Override
         public Integer call() {
-            RouteTable routes = new RouteFile(common.dir()).read();
-            Route route = routes.between(AssetId.parse(from), AssetId.parse(to))
+            var file = new RouteFile(common.dir());
+            Route route = file.read()
+                    .between(AssetId.parse(from), AssetId.parse(to))
                     .orElseThrow(() -> new SetupException("there is no route from " + from + " to " + to));
-            RouteTable rest = routes.without(route.from(), route.to());
-            write(common, rest);
+            RouteTable rest = file.change(routes -> routes.without(route.from(), route.to()));
             common.print(Map.of("routes", rest.toJson()), "Removed " + route + ".");
             return ExitCode.DONE;
         }
@@ -136,11 +133,6 @@ public final class RouteCommand extends BaseCommand {
             return ReadOnlyCall.run(
                     common, timeout, proofBundle -> show(common, new RouteFile(common.dir()).read(), proofBundle));
         }
-    }
-
-    private static void write(CommonOptions common, RouteTable routes) {
-        UserFiles.writeOrFail(
-                new RouteFile(common.dir()).path(), routes.toJson().toPrettyString() + "\n");
     }
 
     private static void show(CommonOptions common, RouteTable routes, ProofBundle proofBundle) {
