@@ -11,13 +11,13 @@ The member then added a false report from its own executor, and the plan read as
 
 - A stopped executor passes the stop on to its peers each tick, so it reaches one that was left out or has lost its disk.
 - A report is `whole` only once n − f executors have passed the stop on. Too few are then left to confirm a block, or to make a lost log intact.
-- An executor refuses any plan that gives up a block which it knows to be confirmed. `enact` then exits with 3, and the members draft a new stop.
+- An executor refuses any plan that gives up a block which it knows to be confirmed. The members then draft a new stop.
 
 We rejected refusing a plan that gives up a block which was merely echoed. Honest stragglers and silent liars could then leave a plan half adopted, and every later round must repeat that plan.
 Asking peers for the stop before a lost log becomes intact is not enough, since those that answer may be the ones that never had it.
 
 **Cost.** An executor of an earlier release passes no stop on, and counts one from a peer as unexpected. So upgraded executors give `whole` reports only once n − f of them are upgraded.
 If a forced or stale plan is adopted by more than f executors and refused by more than f, the ledger stays halted, where it used to lose the transfer.
-`recovery.pml` does not model the new rules.
+[B2222](B2222-a-stale-plan-is-repeated.md) completed the fix, and added its rules to `recovery.pml`.
 
 **Test.** `ForgottenStopTest`, whose three cases fail without the fix.

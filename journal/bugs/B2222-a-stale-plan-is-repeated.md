@@ -1,6 +1,6 @@
 # B2222: a transfer is saved after a stop, and every new plan repeats the stale one
 
-**Open.** Found by an independent check of the fix for [B2200](B2200-a-forgotten-stop.md), by a model.
+Found by an independent check of the fix for [B2200](B2200-a-forgotten-stop.md), by a model. Fixed.
 
 ## How it showed
 
@@ -15,13 +15,32 @@ By reading only: an executor that is far behind, or runs a release from before B
 
 ## Cause
 
-- `RecoveryRounds` keeps the signed stop only in memory, so a restarted executor passes nothing on.
-- `RecoveryPlanner` prefers to repeat an adopted plan, even if n − f whole reports have adopted nothing.
+- `RecoveryRounds` kept the signed stop only in memory, so a restarted executor passed nothing on.
+- `RecoveryPlanner` preferred to repeat an adopted plan, even if n − f whole reports had adopted nothing.
+- An executor that refused a plan gave no answer.
 
-## What is left to try
+## Fix
 
-No fix has been tried. Store the stop with the promise. Prefer n − f whole reports without an adoption, as `--without` does. Have `enact` show a refusal.
+- The stop is synced with the promise, and passed on to a peer as soon as its link is up. It has a record of its own, so an earlier release can still read the promise.
+- The planner first looks for n − f whole reports that have adopted nothing.
+- It leaves out, and names, an executor whose adopted block gives up what more than f others say is confirmed. That block can have no handover. A forced plan needs this rule, since its reports are not whole.
+- A refusal is a report of round zero, which no plan can use. `enact` names whoever refused, and exits with 1 once more than f have. `read` names those on whose word a plan is repeated.
+- A peer's word that it has stopped counts only while its link lasts. Spin found the need: two disks that were lost and refilled in turn, and then a liar, gave up a confirmed block (`word-outlasts-link`).
 
-## Test
+**Why the planner is still safe.** It only chooses among plans that `RecoveryVerifier` accepts, and that is unchanged. A handover has n − f echoes, so any n − f reports include an honest one that names its block.
+`recovery.pml` lets members sign every such plan, and now lets the liar claim any plan that was signed.
 
-`ForgottenStopTest.oneFalseClaimOfAdoptionDoesNotBringAStalePlanBack` is expected to fail. It shows the second cause. No test shows the first.
+We rejected letting a forced plan pass over an adoption that its own reports name: a false drafter could then cause two handovers with no faulty executor. A new message for the refusal would not decode in an earlier release.
+
+## What is left
+
+These need more than f faults at once. If a liar and a lost disk coincide, and every executor that has the stop is down or cut off, the others can still save a transfer (`liar-loss-and-partition`). They cannot tell that from one dead peer.
+The stale plan is then refused by those that know. If more than f adopt it, or say so, and more than f refuse it, the ledger stays halted.
+
+## Cost
+
+One small record, and one more sync if the stop comes after a plan.
+
+## Tests
+
+Six cases of `ForgottenStopTest` failed without the fix. `PlanAnswersTest` has the words of `enact`. The model's variants are under "A stop and lost disks" in `testing/spec/check`.

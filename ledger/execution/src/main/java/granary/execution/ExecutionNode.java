@@ -242,6 +242,8 @@ public final class ExecutionNode implements NodeMachine {
         chain.server().disconnected(peer);
         if (peer instanceof ClientId client) {
             clients.disconnected(client);
+        } else if (peer instanceof NodeId node) {
+            chain.recovery().doubtStopOf(node);
         }
     }
 

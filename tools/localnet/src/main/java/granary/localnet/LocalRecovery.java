@@ -7,6 +7,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Terms;
 import granary.protocol.recovery.RecoveryPlan;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeoutException;
 
@@ -28,7 +29,10 @@ public record LocalRecovery(boolean mayForce) {
             steps.progress()
                     .accept("The ledger goes on from block %,d%s."
                             .formatted(plan.adoption().block().height() - 1, plan.isForced() ? ", by force" : ""));
-            steps.enact(signed(network, stop.with(plan)));
+            Optional<String> refusal = steps.enact(signed(network, stop.with(plan)));
+            if (refusal.isPresent()) {
+                throw new TimeoutException(refusal.get());
+            }
         }
     }
 

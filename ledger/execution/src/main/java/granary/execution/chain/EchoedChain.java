@@ -207,7 +207,7 @@ public final class EchoedChain {
     }
 
     public void onEchoed(NodeId peer, BlockHeader block) {
-        recovery.onEchoed(peer);
+        recovery.doubtStopOf(peer);
         if (block.height() < 0 || block.epoch() < opening.epoch() || !tally.hears(peer) || recovery.isStopped()) {
             return;
         }
@@ -265,6 +265,9 @@ public final class EchoedChain {
             follower.connected(node);
         } else if (peer instanceof NodeId node ? tally.hears(node) : Guest.isNewcomer(peer, Layer.EXECUTION)) {
             echoes.repeatTo(peer);
+        }
+        if (peer instanceof NodeId node && tally.hears(node)) {
+            recovery.passStopTo(List.of(node));
         }
     }
 

@@ -19,7 +19,9 @@ public enum LogTable {
     /** The finalizations of those blocks that came with one of their own, by height. */
     FINALIZATIONS(SalvageRule.LOG_FINALIZATIONS_TABLE),
     /** What the node has promised in its last recovery. */
-    PROMISE(24);
+    PROMISE(24),
+    /** The members' stop behind that promise. */
+    STOP(25);
 
     private final byte tag;
 

@@ -13,11 +13,11 @@ import granary.protocol.message.OperatorMessage.StopRequest;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.port.Writes;
 import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.Stop;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -32,11 +32,10 @@ public final class RecoveryRounds {
     private final Host host;
     private final BlockLog log;
     private final LongSupplier confirmedHeight;
-    /** The peers that have passed a stop on, which they do only once they have synced it, and have not echoed since. */
+    /** The peers that have passed a stop on, which they do only once they have synced it. */
     private final Set<NodeId> stoppedPeers = new HashSet<>();
 
     private NodeIdentity identity;
-    private @Nullable Stop stop;
     private @Nullable RecoveryPromise promise;
     private @Nullable RecoveryPromise synced;
 
@@ -53,10 +52,9 @@ public final class RecoveryRounds {
 
     public void onStop(Peer member, StopRequest request) {
         if (identity.isSeated()) {
-            keep(raisedTo(request.stop().round()), () -> {
-                passOn(request.stop());
-                report(member, request.request(), request.height());
-            });
+            keep(
+                    raisedTo(request.stop().round()).under(request.stop()),
+                    () -> report(member, request.request(), request.height()));
         }
     }
 
@@ -64,10 +62,9 @@ public final class RecoveryRounds {
     public void onPeerStopped(NodeId peer, Stop passed) {
         if (identity.isSeated()) {
             stoppedPeers.add(peer);
-            if (promise == null) {
-                keep(raisedTo(passed.round()), () -> passOn(passed));
-            } else if (promise.equals(synced)) {
-                passOn(passed);
+            RecoveryPromise next = (promise == null ? raisedTo(passed.round()) : promise).under(passed);
+            if (!next.equals(promise)) {
+                keep(next, () -> {});
             }
         }
     }
@@ -77,18 +74,21 @@ public final class RecoveryRounds {
             return;
         }
         Adoption offered = request.plan().adoption();
-        if (givesUpConfirmed(offered.block().header())) {
+        if (givesUpConfirmed(offered)) {
             host.monitor()
                     .warn(
                             "this executor refuses the members' plan of a recovery, which gives up a confirmed block. Draft a new stop");
+            LogReport refusal = LogReport.refusal(identity.verifier().opening());
+            host.network()
+                    .send(
+                            member,
+                            new Reported(request.request(), identity.signed(refusal), null, CommitteeSignatures.NONE));
             return;
         }
         RecoveryPromise raised = raisedTo(offered.round());
         Adoption last = raised.adopted();
         boolean isFree = offered.round() == raised.round() && (last == null || last.round() < offered.round());
-        keep(
-                isFree ? new RecoveryPromise(raised.epoch(), raised.round(), raised.echoedHeight(), offered) : raised,
-                () -> report(member, request.request(), Long.MAX_VALUE));
+        keep(isFree ? raised.adopting(offered) : raised, () -> report(member, request.request(), Long.MAX_VALUE));
     }
 
     /** A crash may have left a promise on disk that was never synced. */
@@ -101,49 +101,41 @@ public final class RecoveryRounds {
     void enter(NodeIdentity next) {
         identity = next;
         promise = null;
-        stop = null;
+        synced = null;
         stoppedPeers.clear();
     }
 
-    void onEchoed(NodeId peer) {
+    /** The peer has echoed again, or its link has ended, so it may have lost its disk. */
+    public void doubtStopOf(NodeId peer) {
         stoppedPeers.remove(peer);
     }
 
     void repeatStop() {
-        if (stop != null) {
-            host.network().sendToAll(identity.others(Layer.EXECUTION), new StopRequest(0, stop, 0));
-        }
+        passStopTo(identity.others(Layer.EXECUTION));
+    }
+
+    void passStopTo(List<NodeId> peers) {
+        Optional.ofNullable(synced)
+                .map(RecoveryPromise::stop)
+                .ifPresent(stop -> host.network().sendToAll(peers, new StopRequest(0, stop, 0)));
     }
 
     boolean isStopped() {
         return promise != null;
     }
 
-    private void passOn(Stop kept) {
-        if (stop == null) {
-            stop = kept;
-            repeatStop();
-        }
-    }
-
     /** A plan's reports may be older than the loss of their signers' disks, after which the ledger went on. */
-    private boolean givesUpConfirmed(BlockHeader opening) {
-        long baseHeight = opening.height() - 1;
+    private boolean givesUpConfirmed(Adoption offered) {
         long height = Math.min(
                 confirmedHeight.getAsLong(), opensNothing(log.top()) ? log.top().height() - 1 : Long.MAX_VALUE);
-        if (height > baseHeight) {
-            return !opening.digest().equals(log.digest(height));
-        }
-        return height == baseHeight
-                && !opening.parent().equals(Objects.requireNonNullElse(log.digest(height), opening.parent()));
+        return offered.givesUp(height, log.digest(height));
     }
 
     private RecoveryPromise raisedTo(int round) {
         return promise == null
                 ? new RecoveryPromise(
-                        identity.epoch().number(), round, log.head().height(), null)
-                : new RecoveryPromise(
-                        promise.epoch(), Math.max(round, promise.round()), promise.echoedHeight(), promise.adopted());
+                        identity.epoch().number(), round, log.head().height(), null, null)
+                : promise.raisedTo(round);
     }
 
     /** The action is dropped if a later promise overtakes this one. Members ask again. */
@@ -153,9 +145,10 @@ public final class RecoveryRounds {
             durable.run();
             return;
         }
-        log.syncWith(new Writes().put(LogTable.PROMISE.key(), next.encode()), () -> {
+        log.syncWith(next.writes(), () -> {
             if (next.equals(promise)) {
                 synced = next;
+                repeatStop();
                 durable.run();
                 Optional.ofNullable(next.adopted())
                         .ifPresent(adopted -> host.membership().echo(adopted.block(), adopted.decision()));

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,6 +56,9 @@ public final class RecoveryPlanner {
     private final Map<Long, Map<NodeId, Reported>> probes = new HashMap<>();
 
     private final Set<NodeId> everWhole = new HashSet<>();
+
+    /** Those that say they have adopted a block which can have no handover. Their answers count for nothing. */
+    private final Set<NodeId> leftOut = new TreeSet<>();
 
     public RecoveryPlanner(Verifier verifier, Amendment amendment, int round) {
         this.verifier = verifier;
@@ -90,7 +94,8 @@ public final class RecoveryPlanner {
 
     /** An answer that does not prove all that it claims is ignored. */
     public void onReported(NodeId executor, long askedHeight, Reported answer) {
-        if (answer.report().signer() == executor.index()
+        if (!leftOut.contains(executor)
+                && answer.report().signer() == executor.index()
                 && verifier.recoveries().isGenuine(answer.report(), round)
                 && provesItsBlock(answer)) {
             if (answer.report().statement().whole() && everWhole.add(executor)) {
@@ -100,16 +105,20 @@ public final class RecoveryPlanner {
             answers.computeIfAbsent(executor, _ -> new TreeMap<>())
                     .put(baseOf(answer).height(), answer);
             probes.computeIfAbsent(askedHeight, _ -> new TreeMap<>()).put(executor, answer);
+            leaveOutStaleAdopters();
         }
     }
 
-    /** Returns the plan with the highest base that the answers allow, which no member has signed yet. It is forced only if it must be. */
+    /**
+     * Returns the plan with the highest base that the answers allow, which no member has signed yet. It is forced only if it must be, and
+     * repeats a block only if that may have a handover. None has, if n − f intact logs have adopted nothing.
+     */
     public Optional<RecoveryPlan> plan(boolean mayForce) {
         boolean searchHasEnded = searchedHeights().stream()
                 .allMatch(height -> answersAbout(height).size() >= reportsNeeded);
         Predicate<Reported> isWhole = answer -> answer.report().statement().whole();
-        Stream<List<Reported>> agreeing = groups(allAnswers().filter(isWhole)).sorted(HIGHEST_FIRST);
-        return firstSound(Stream.concat(repeating(isWhole), agreeing))
+        return firstSound(agreeing(isWhole.and(answer -> roundOf(answer) == 0)))
+                .or(() -> firstSound(Stream.concat(repeating(isWhole), agreeing(isWhole))))
                 .or(() -> mayForce && searchHasEnded
                         ? firstSound(Stream.concat(repeating(_ -> true), keepingEveryClaim()))
                         : Optional.empty());
@@ -117,6 +126,14 @@ public final class RecoveryPlanner {
 
     /** Says what a plan that is not forced still lacks. */
     public String lack() {
+        return missing()
+                + (leftOut.isEmpty()
+                        ? ""
+                        : ". It leaves out %s, for having adopted a plan that gives up a confirmed block"
+                                .formatted(leftOut));
+    }
+
+    private String missing() {
         if (answers.size() < reportsNeeded) {
             List<NodeId> silent = verifier.epoch().execution().nodes().stream()
                     .filter(node -> !answers.containsKey(node))
@@ -190,6 +207,31 @@ public final class RecoveryPlanner {
 
     private Stream<Reported> allAnswers() {
         return answers.values().stream().flatMap(own -> own.values().stream());
+    }
+
+    private void leaveOutStaleAdopters() {
+        allAnswers()
+                .filter(this::namesARefusedBlock)
+                .forEach(answer -> leftOut.add(NodeId.execution(answer.report().signer())));
+        answers.keySet().removeAll(leftOut);
+        probes.values().forEach(asked -> asked.keySet().removeAll(leftOut));
+    }
+
+    /** Whether more than f executors would refuse to repeat its adopted block. An answer about height 0 names a confirmed block. */
+    private boolean namesARefusedBlock(Reported claim) {
+        if (roundOf(claim) == 0) {
+            return false;
+        }
+        var adopted = new Adoption(Objects.requireNonNull(claim.opening()), roundOf(claim), claim.members());
+        return answersAbout(0).stream()
+                        .map(RecoveryPlanner::baseOf)
+                        .filter(confirmed -> adopted.givesUp(confirmed.height(), confirmed.digest()))
+                        .count()
+                > verifier.epoch().execution().faults();
+    }
+
+    private Stream<List<Reported>> agreeing(Predicate<Reported> counts) {
+        return groups(allAnswers().filter(counts)).sorted(HIGHEST_FIRST);
     }
 
     private Stream<List<Reported>> repeating(Predicate<Reported> counts) {

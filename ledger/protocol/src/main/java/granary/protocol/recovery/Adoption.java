@@ -7,7 +7,9 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.CommitteeSignatures;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Signable;
+import org.jspecify.annotations.Nullable;
 
 /** An opening block, with the signatures that members have given it in one round of a recovery. */
 public record Adoption(Block block, int round, CommitteeSignatures members) implements Encodable {
@@ -22,6 +24,15 @@ public record Adoption(Block block, int round, CommitteeSignatures members) impl
 
     public Decision.Adopted decision() {
         return new Decision.Adopted(round, members);
+    }
+
+    /** Whether a block of that height and digest is known to be neither the opening block nor an ancestor of it. */
+    public boolean givesUp(long height, @Nullable Hash digest) {
+        return height >= block.height()
+                ? !block.digest().equals(digest)
+                : height == block.height() - 1
+                        && digest != null
+                        && !digest.equals(block.header().parent());
     }
 
     /** What each member signs. */

@@ -22,6 +22,15 @@ public record LogReport(Hash opening, int round, BlockHeader base, boolean whole
         MalformedException.require(adoptedRound >= 0 && adoptedRound <= round, "a report names a round after its own");
     }
 
+    /** An executor's answer to a plan that gives up a confirmed block. No stop has its round, so it promises nothing. */
+    public static LogReport refusal(BlockHeader opening) {
+        return new LogReport(opening.digest(), 0, opening, false, 0, Hash.ZERO);
+    }
+
+    public boolean isRefusal() {
+        return round == 0;
+    }
+
     public static Signed<LogReport> readSigned(LayoutReader in) {
         return Signed.read(in, LogReport::read);
     }

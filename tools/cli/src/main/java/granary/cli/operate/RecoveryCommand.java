@@ -290,7 +290,11 @@ public final class RecoveryCommand extends BaseCommand {
             if (draft.plan() == null) {
                 throw new SetupException("that is a stop, and has no plan yet. Give it to: granary recovery stop");
             }
-            steps.enact(draft);
+            Optional<String> refusal = steps.enact(draft);
+            if (refusal.isPresent()) {
+                common.print(Map.of("error", refusal.get()), "No new epoch has begun: " + refusal.get() + ".");
+                return ExitCode.REFUSED;
+            }
             long epoch = DirectoryOptions.fetch(ledger).epoch().number();
             common.print(Map.of("epoch", epoch), "The ledger is in epoch " + epoch + ".");
             return ExitCode.DONE;

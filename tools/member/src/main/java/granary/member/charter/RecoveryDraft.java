@@ -14,6 +14,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signable;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.recovery.RecoveryPlan;
@@ -192,6 +193,13 @@ public record RecoveryDraft(
                             : plan.repeatsARound()
                                     ? "It is only as safe as the earlier plan that it repeats. If that one was FORCED, compare your own receipts."
                                     : "Their reports prove that no saved transfer is lost.");
+            if (plan.repeatsARound()) {
+                lines.add("An earlier plan was adopted, by the word of %s."
+                        .formatted(plan.reports().stream()
+                                .filter(report -> report.statement().adoptedRound() > 0)
+                                .map(report -> NodeId.execution(report.signer()))
+                                .toList()));
+            }
             if (block.nonces().isEmpty() || !enacted().equals(charter.amendment())) {
                 lines.add(
                         "It repeats an earlier opening block, which may have counted already. If orderers are still lost afterwards, recover again.");

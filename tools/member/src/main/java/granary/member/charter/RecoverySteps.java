@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -58,27 +57,28 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
         return Optional.empty();
     }
 
-    /** Gives the executors the signed plan, and returns once the next epoch has begun. */
-    public void enact(RecoveryDraft draft) throws TimeoutException {
+    /** Gives the executors the signed plan, and waits for the next epoch. Returns their refusal, if it can never begin by that plan. */
+    public Optional<String> enact(RecoveryDraft draft) throws TimeoutException {
         RecoveryPlan plan = Objects.requireNonNull(draft.plan());
         Committee executors = draft.epoch().execution();
-        var rounds = new TreeMap<NodeId, Integer>();
+        var answers = new PlanAnswers(executors.faults(), plan.adoption().round());
         while (!hasEnded(draft)) {
             awaitAll(executors.nodes().stream()
                     .map(node -> operator.adopt(node, plan, ANSWER_TIME)
-                            .thenApply(answer -> () ->
-                                    rounds.put(node, answer.report().statement().round()))));
-            long overtaken = rounds.values().stream()
-                    .filter(round -> round > plan.adoption().round())
-                    .count();
-            if (overtaken > executors.faults()) {
+                            .thenApply(answer ->
+                                    () -> answers.add(node, answer.report().statement()))));
+            if (answers.isRefused()) {
+                return answers.refusal().map(why -> why + ". Draft a new stop");
+            }
+            if (answers.isOvertaken()) {
                 throw new TimeoutException("a later draft has stopped the executors since, so go on with that one");
             }
             if (!hasEnded(draft)) {
-                pauseOrGiveUp("%d executors have answered, and %d must echo the plan"
-                        .formatted(rounds.size(), executors.liveQuorum()));
+                pauseOrGiveUp(answers.lack(executors.liveQuorum()));
             }
         }
+        answers.refusal().ifPresent(why -> progress.accept("WARNING: " + why + ". Compare your own receipts."));
+        return Optional.empty();
     }
 
     private void poll(RecoveryDraft draft, RecoveryPlanner planner, Set<NodeId> ignored) {

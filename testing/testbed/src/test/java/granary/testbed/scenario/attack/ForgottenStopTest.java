@@ -7,14 +7,15 @@ import granary.protocol.message.OperatorMessage.StopRequest;
 import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.LogReport;
 import granary.protocol.recovery.RecoveryPlan;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** An executor's report outlasts its disk, on which it kept the members' stop (B2200). */
@@ -33,17 +34,25 @@ class ForgottenStopTest {
     @Test
     void noReportProvesAnythingWhileEnoughExecutorsCouldGoOn() {
         world.links().drop(sent -> sent.carries(StopRequest.class) && !asked.contains(sent.to()));
-        var reports = new ArrayList<LogReport>();
+
+        assertNoReportIsWhole();
+    }
+
+    @Test
+    void aPeerThatHasGoneMayHaveForgottenTheStop() {
+        SimNetwork.Rule leftOut =
+                world.links().drop(sent -> sent.carries(StopRequest.class) && !asked.contains(sent.to()));
         world.links()
-                .drop(sent -> sent.message() instanceof Reported answer
-                        && reports.add(answer.report().statement()));
+                .drop(sent -> sent.carries(StopRequest.class)
+                        && sent.to().equals(ledger.execution().getLast()));
+        world.runFor(1000);
+        recovery.ask();
+        world.runFor(1000);
+        asked.getFirst().crash();
+        world.runFor(1000);
+        leftOut.lift();
 
-        for (int poll = 0; poll < 4; poll++) {
-            recovery.ask();
-            world.runFor(500);
-        }
-
-        assertThat(reports).isNotEmpty().noneMatch(LogReport::whole);
+        assertNoReportIsWhole();
     }
 
     @Test
@@ -62,22 +71,92 @@ class ForgottenStopTest {
     }
 
     @Test
+    void anExecutorStillPassesTheStopOnAfterARestart() {
+        List<SimNode> others = ledger.execution().subList(1, 4);
+        recovery.gather(false).orElseThrow();
+        ledger.execution().forEach(SimNode::cutPower);
+        world.runFor(1000);
+
+        ledger.execution().getFirst().restart();
+        others.forEach(SimNode::wipe);
+        world.runFor(5000);
+
+        assertThat(others).allMatch(node -> node.status().detail().contains("have stopped this epoch"));
+    }
+
+    @Test
     void aPlanFromBeforeTheLedgerWentOnIsRefusedAndANewOneKeepsWhatWasSaved() {
         RecoveryPlan stale = recovery.gather(false).orElseThrow();
         long height = forgetTheStopAndSave();
 
+        var refusing = new TreeSet<Integer>();
+        world.links()
+                .drop(sent -> sent.message() instanceof Reported answer
+                        && answer.report().statement().isRefusal()
+                        && refusing.add(answer.report().signer()));
         recovery.submit(stale, world.epoch().execution().nodes());
 
         assertThat(world.reaches(recovery::hasEnded, 3000)).isFalse();
+        assertThat(refusing).containsExactly(0, 1, 2, 3);
         assertThat(new SimRecovery(world, 2).carryOut(false).height()).isGreaterThan(height);
         assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
     }
 
     @Test
-    @KnownBug(value = "B2222", failsWith = "the new plan repeats the stale one")
     void oneFalseClaimOfAdoptionDoesNotBringAStalePlanBack() {
         Adoption stale = recovery.gather(false).orElseThrow().adoption();
         long height = forgetTheStopAndSave();
+        claimFalselyToHaveAdopted(stale);
+
+        Adoption next = new SimRecovery(world, 2).gather(false).orElseThrow().adoption();
+
+        assertThat(next.block().digest())
+                .as("the new plan repeats the stale one")
+                .isNotEqualTo(stale.block().digest());
+        assertThat(next.block().height()).isGreaterThan(height);
+    }
+
+    @Test
+    void norDoesItIfTheNewPlanMustBeForced() {
+        Adoption stale = recovery.gather(false).orElseThrow().adoption();
+        long height = forgetTheStopAndSave();
+        claimFalselyToHaveAdopted(stale);
+        var second = new SimRecovery(world, 2);
+        world.runFor(1000);
+        ledger.execution().getFirst().crash();
+        second.ask();
+        world.runFor(1000);
+        ledger.execution().getFirst().wipe();
+
+        assertThat(second.gather(false)).isEmpty();
+        assertThat(second.lack()).contains("execution:3");
+        assertThat(second.carryOut(true).height()).isGreaterThan(height);
+        assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
+    }
+
+    @Test
+    void oneFalseClaimOfAdoptionDoesNotBringAnAbandonedPlanBack() {
+        claimFalselyToHaveAdopted(recovery.gather(false).orElseThrow().adoption());
+
+        assertThat(new SimRecovery(world, 2).gather(false).orElseThrow().repeatsARound())
+                .isFalse();
+    }
+
+    private void assertNoReportIsWhole() {
+        var reports = new ArrayList<LogReport>();
+        world.links()
+                .drop(sent -> sent.message() instanceof Reported answer
+                        && reports.add(answer.report().statement()));
+
+        for (int poll = 0; poll < 4; poll++) {
+            recovery.ask();
+            world.runFor(500);
+        }
+
+        assertThat(reports).isNotEmpty().noneMatch(LogReport::whole);
+    }
+
+    private void claimFalselyToHaveAdopted(Adoption stale) {
         SimNode liar = ledger.execution().getLast();
         liar.markFaulty();
         world.links().rewrite(sent -> {
@@ -94,13 +173,6 @@ class ForgottenStopTest {
                     stale.block().digest());
             return new Reported(honest.request(), liar.identity().signed(lie), stale.block(), stale.members());
         });
-
-        Adoption next = new SimRecovery(world, 2).gather(false).orElseThrow().adoption();
-
-        assertThat(next.block().digest())
-                .as("the new plan repeats the stale one")
-                .isNotEqualTo(stale.block().digest());
-        assertThat(next.block().height()).isGreaterThan(height);
     }
 
     private long forgetTheStopAndSave() {
