@@ -16,7 +16,7 @@ The note that opens a file also takes a key for its *meaning*: its sorted paymen
 Changing the digest itself was rejected, since it names the keys of every payment that has been made. No existing key has changed.
 
 A file that an earlier release opened has no such key, so `UndatedFile` asks its payments. The claims of 936464d3 have the date in their fingerprints.
-One payment must have each of the copy's dates, as it is spelt. The first fix wanted one in each block, and so rejected both copies of a file that a redated copy had finished.
+One payment must have each of the copy's dates. The first fix wanted one in each block, and so rejected both copies of a file that a redated copy had finished.
 Of 0.2.0 only the time at which a payment ran is known, so a copy is another file only if it cannot have been due then, in any zone. An old file of which nothing has run shows no date.
 
 ## Cost

@@ -14,7 +14,7 @@ The digest had the order, `PmtInfId` and `InstrId`, and a payment's key came fro
 
 A copy finds its opening by [its meaning](B2090-next-months-file-was-called-settled.md). `FileOrder` notes the first copy's order before the opening, so that any other finds each payment's key.
 Keying payments by their sorted rank needs no notes, but was rejected: a look-up by `MsgId` lists statuses in the file's order, and has no file at hand.
-A file that an earlier release opened has no such notes, so a sorted copy of it still gets `DU01`, as it did then.
+A file that an earlier release opened has no such notes, which is [B2264](B2264-an-earlier-releases-file-was-another.md).
 
 ## Cost
 

@@ -39,6 +39,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -179,6 +180,45 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(pay(again).all("//AcctSvcrRef"))
                 .isEqualTo(pay(first).all("//AcctSvcrRef").reversed());
         assertThat(gateway.balance(payee)).isEqualTo("67.00");
+    }
+
+    /** B2264. The note is the one by which the last release opened a file. */
+    @Test
+    void aFileThatAnEarlierReleaseOpenedIsTheSameInAnotherOrderOrSpelling() {
+        List<Payment> payments =
+                List.of(new Payment("A", payee, "1"), new Payment("B", payee, "1"), new Payment("C", payee, "5000"));
+        UnaryOperator<String> dated =
+                file -> file.replaceFirst("<Dt>[^<]*</Dt>", "<DtTm>2020-01-02T10:00:00+01:00</DtTm>");
+        String first = dated.apply(paying("earlier", payer, payments));
+        String sorted = dated.apply(paying("earlier", payer, payments.reversed()));
+        try (LedgerAccess ledger = LedgerAccess.open(network.dir());
+                var session = new ClientSession(ledger, ledger.defaultMember())) {
+            PaymentKeys keys = session.paymentKeys(KeyLog.FILES, TIMEOUT, _ -> {});
+            var secret = keys.claimant().secret();
+            var content = secret.fingerprint(
+                    "file", Pain001.read(first.getBytes(StandardCharsets.UTF_8)).digest());
+            var opened = new Note.Other(
+                    Bytes.wrap(new LayoutWriter().u8(0).i32(3).u8(0).toArray()));
+            assertThat(keys.use(
+                            List.of(secret.key(
+                                    "file", out -> out.text("earlier").put(content))),
+                            PaymentKeys.within(TIMEOUT),
+                            attempt -> attempt.signNotes(List.of(
+                                    attempt.note(0, content, List.of(secret.key("message", "earlier")), opened)))))
+                    .hasOnlyElementsOfType(KeyAnswer.Used.class);
+        }
+        List<String> transactions = pay(first).all("//AcctSvcrRef");
+
+        assertThat(Stream.of(
+                                sorted,
+                                first.replace("10:00:00+01:00", "09:00:00.000Z"),
+                                sorted.replace("10:00:00+01:00", "10:00:00Z"),
+                                sorted.replace(">B<", ">D<"),
+                                sorted.replace(">5000<", ">5<"))
+                        .map(copy -> pay(copy).statuses()))
+                .containsExactly(
+                        "PART RJCT AM04 ACSC ACSC", "PART ACSC ACSC RJCT AM04", "RJCT DU01", "RJCT DU01", "RJCT DU01");
+        assertThat(pay(sorted).all("//AcctSvcrRef")).isEqualTo(transactions.reversed());
     }
 
     @Test

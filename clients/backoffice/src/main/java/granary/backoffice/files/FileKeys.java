@@ -92,12 +92,13 @@ record FileKeys(PaymentSecret secret) {
 
     /** One half covers the accounts and the amount, and the other the text and the date. */
     Fingerprint payment(Transfer transfer, CreditTransfer asked) {
-        return new Fingerprint(half("transfer", transfer), purpose(asked));
+        return new Fingerprint(
+                half("transfer", transfer), purpose(asked, asked.date().written()));
     }
 
-    /** Whether a payment's fingerprint has this one's text and date. */
+    /** Whether a payment's fingerprint has this one's text and date. It has the date as that was spelt. */
     boolean hasPurposeOf(CreditTransfer asked, Fingerprint payment) {
-        return payment.low() == purpose(asked);
+        return asked.date().spellings().anyMatch(date -> payment.low() == purpose(asked, date));
     }
 
     /** Version 0.2 kept no date, and of the text only what the ledger has. */
@@ -115,16 +116,13 @@ record FileKeys(PaymentSecret secret) {
         if (own.high() != paid.high()) {
             return Likeness.OTHER;
         }
-        return own.equals(paid) || (asked.date().hasComeBy(paidMillis) && hasOldReferenceOf(asked, paid))
+        return (asked.date().hasComeBy(paidMillis) && hasOldReferenceOf(asked, paid)) || hasPurposeOf(asked, paid)
                 ? Likeness.SAME
                 : Likeness.UNCLEAR;
     }
 
-    private long purpose(CreditTransfer asked) {
-        return half(
-                "purpose",
-                out -> out.text(asked.reference().remittance())
-                        .text(asked.date().written()));
+    private long purpose(CreditTransfer asked, String date) {
+        return half("purpose", out -> out.text(asked.reference().remittance()).text(date));
     }
 
     private long reference(String ledgerReference) {

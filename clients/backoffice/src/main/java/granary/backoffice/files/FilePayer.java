@@ -17,6 +17,7 @@ import granary.client.keys.Attempt;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyView;
 import granary.client.sign.Wallet;
+import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
@@ -54,7 +55,7 @@ public record FilePayer(
         debtorsOf(file).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);
-        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
+        FileStanding standing = standing(view, file);
         if (standing instanceof Unused) {
             standing =
                     file.miscount().map(miscount -> refuse(file, miscount)).orElseGet(() -> open(file, view, counted));
@@ -71,7 +72,7 @@ public record FilePayer(
     public StatusReport check(PaymentInitiation file) {
         debtorsOf(file).forEach(mandate::requireDebtor);
         KeyView view = log.keys().viewNow(timeLeft);
-        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
+        FileStanding standing = standing(view, file);
         Optional<Rejection> rejection = switch (standing) {
             case Refused refused -> Optional.of(refused.rejection());
             case Open _ -> Optional.empty();
@@ -96,13 +97,26 @@ public record FilePayer(
         return report(file, recorded(view, open, file), undecided, view.height());
     }
 
+    private FileStanding standing(KeyView view, PaymentInitiation file) {
+        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
+        if (standing instanceof Refused refused
+                && refused.rejection().code().equals(Reason.DUPLICATE_MESSAGE_ID.code())) {
+            var proofs = ProofBundle.from(log.keys().claimant().genesis(), client, timeLeft);
+            return UndatedFile.reordered(
+                            view, log, file, ibans, new TransferCheck(proofs, wallet, ibans, view.timeMillis()))
+                    .map(FileStanding.class::cast)
+                    .orElse(standing);
+        }
+        return standing;
+    }
+
     /**
      * The file's own bytes prove that it never pays, so its message id stays free for a corrected one. But that one may
      * have come first, and has the same digest.
      */
     private FileStanding refuse(PaymentInitiation file, Rejection miscount) {
         KeyView view = log.keys().viewNow(timeLeft);
-        FileStanding standing = FileStanding.in(view, log, file, timeLeft);
+        FileStanding standing = standing(view, file);
         return standing instanceof Unused ? new Refused(miscount, view.height()) : standing;
     }
 
@@ -125,7 +139,7 @@ public record FilePayer(
         }
         return used.use().keys().contains(log.names().meaning(file))
                 ? Open.asListed(key, file, Optional.empty())
-                : FileStanding.in(log.keys().viewNow(timeLeft), log, file, timeLeft);
+                : standing(log.keys().viewNow(timeLeft), file);
     }
 
     private TransactionBody opening(Attempt attempt, PaymentInitiation file, Optional<Declined> twin) {

@@ -3,15 +3,27 @@ package granary.backoffice.files;
 import granary.backoffice.files.FileKeys.Likeness;
 import granary.backoffice.files.FileRecord.Ran;
 import granary.backoffice.files.FileRecord.Repeat;
+import granary.backoffice.files.FileStanding.Open;
 import granary.backoffice.iso20022.CreditTransfer;
+import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.keys.KeyView;
+import granary.protocol.codec.Encodable;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.transaction.Operation.Transfer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Earlier releases opened a file without its dates, which only its payments show. */
+/** Earlier releases opened a file without its dates and its order, which only its payments show. */
 final class UndatedFile {
     /** Their opening took the file's key and the message id's, and none for its meaning. */
     private static final int KEYS = 2;
@@ -35,6 +47,62 @@ final class UndatedFile {
                     .ifPresent(agrees -> agreeing.merge(asked.date().written(), agrees, Boolean::logicalOr));
         }
         return agreeing.containsValue(false);
+    }
+
+    /**
+     * Finds the file of which this is a copy in another order or with other labels. Those releases noted no order, so each
+     * payment must be found by its transaction. One that never had any may have been changed, and then nothing is returned.
+     */
+    static Optional<Open> reordered(
+            KeyView view, FileLog log, PaymentInitiation file, IbanTable ibans, TransferCheck check) {
+        FileKeys names = log.names();
+        Optional<KeyUse> opening = view.find(names.message(file.messageId()))
+                .filter(use -> use.keys().size() <= KEYS);
+        List<Optional<KeyUse>> items =
+                opening.map(use -> log.items(view, file.messageId(), use)).orElse(List.of());
+        if (opening.isEmpty() || items.size() != file.transfers().size()) {
+            return Optional.empty();
+        }
+        Map<Optional<Encodable>, Deque<Integer>> free = IntStream.range(0, items.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        position -> items.get(position).flatMap(UndatedFile::traceOf),
+                        Collectors.toCollection(ArrayDeque::new)));
+        var positions = new ArrayList<Integer>();
+        for (CreditTransfer asked : file.transfers()) {
+            Optional<Integer> position = check.check(asked).meant().stream()
+                    .flatMap(transfer -> tracesOf(asked, transfer, view, names, ibans))
+                    .flatMap(trace -> Stream.ofNullable(free.get(Optional.of(trace))))
+                    .filter(alike -> !alike.isEmpty())
+                    .findFirst()
+                    .map(Deque::remove);
+            if (position.isEmpty()) {
+                return Optional.empty();
+            }
+            positions.add(position.get());
+        }
+        return Optional.of(
+                new Open(names.file(file.messageId(), opening.get().fingerprint()), positions, Optional.empty()));
+    }
+
+    /** What was paid is known by its transaction, and what the ledger refused by its fingerprint. */
+    private static Optional<Encodable> traceOf(KeyUse item) {
+        return switch (FileRecord.of(item)) {
+            case Ran ran -> Optional.of(ran.settled() ? ran.transaction() : item.fingerprint());
+            case Repeat(Likeness likeness, Ran paid) when likeness == Likeness.SAME -> Optional.of(paid.transaction());
+            default -> Optional.empty();
+        };
+    }
+
+    private static Stream<Encodable> tracesOf(
+            CreditTransfer asked, Transfer transfer, KeyView view, FileKeys names, IbanTable ibans) {
+        Optional<Ran> paid = Guards.in(view, names.guards(asked, ibans), List.of())
+                .taken()
+                .flatMap(use -> FileRecord.of(use)
+                        .payment()
+                        .filter(ran ->
+                                names.compare(transfer, asked, use.fingerprint(), ran.timeMillis()) == Likeness.SAME));
+        return Stream.concat(paid.map(Ran::transaction).stream(), Stream.of(names.payment(transfer, asked)));
     }
 
     /** Returns nothing if the use shows no date. A transfer of version 0.2 shows only that the date had come. */

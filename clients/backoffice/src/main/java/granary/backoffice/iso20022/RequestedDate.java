@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -14,6 +15,8 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The date or time from which a payment is due. A date stands for its start. */
 public record RequestedDate(String written, LocalDateTime local, Optional<ZoneOffset> offset) {
@@ -57,6 +60,29 @@ public record RequestedDate(String written, LocalDateTime local, Optional<ZoneOf
     /** Returns one text for all its spellings, which is the same on every machine. */
     String meaning() {
         return offset.map(known -> local.toInstant(known).toString()).orElseGet(local::toString);
+    }
+
+    /** Returns the usual texts that have its meaning, beginning with its own. */
+    public Stream<String> spellings() {
+        Stream<ZoneOffset> zones =
+                Stream.concat(offset.stream(), IntStream.rangeClosed(-12, 14).mapToObj(ZoneOffset::ofHours));
+        return Stream.concat(
+                Stream.of(written),
+                offset.map(own -> zones.flatMap(zone -> spellingsOf(LocalDateTime.ofInstant(local.toInstant(own), zone))
+                                .flatMap(text -> Stream.of(
+                                                text + zone, text + zone.getId().replace("Z", "+00:00"))
+                                        .distinct())))
+                        .orElseGet(() -> spellingsOf(local)));
+    }
+
+    private static Stream<String> spellingsOf(LocalDateTime time) {
+        String shortest = DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+        return Stream.concat(
+                Stream.of(time.toLocalDate().toString())
+                        .filter(_ -> time.toLocalTime().equals(LocalTime.MIDNIGHT)),
+                !shortest.contains(".")
+                        ? Stream.of("", ".000", ".000000", ".0000000").map(shortest::concat)
+                        : Stream.of(shortest));
     }
 
     private Instant instantIn(ZoneId zone) {
