@@ -5,10 +5,11 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** The 32 bytes of an Ed25519 public key. Whether they name a usable point is for the signature rule to say. */
-public record PublicKey(Bytes encoding) implements Encodable {
+public record PublicKey(Bytes encoding) implements Encodable, Comparable<PublicKey> {
     public static final int BYTES = 32;
 
     /** Stands where a charter has no key. It is of small order, so no signature is valid under it. */
@@ -38,6 +39,12 @@ public record PublicKey(Bytes encoding) implements Encodable {
     @Override
     public void write(LayoutWriter out) {
         out.raw(bytes());
+    }
+
+    /** A hash table falls back on this order when peers craft keys that share a hash code. */
+    @Override
+    public int compareTo(PublicKey other) {
+        return Arrays.compareUnsigned(bytes(), other.bytes());
     }
 
     @Override
