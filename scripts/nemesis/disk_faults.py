@@ -19,7 +19,8 @@ class DiskFaults:
         with self.lock:
             for node, how in list(self.lost.items()):
                 is_unseen = how == "hidden damage" and not any(self.data(node).glob("damaged-*"))
-                if node not in self.claimed and self.network.seconds_ready(node) >= 0 and not is_unseen:
+                is_salvaging = (self.data(node) / "unsalvaged-0").exists()
+                if node not in self.claimed and self.network.seconds_ready(node) >= 0 and not is_unseen and not is_salvaging:
                     del self.lost[node]
             return list(dict.fromkeys(self.liars[layer] + [node for node in self.lost if layer_of(node) == layer]))
 

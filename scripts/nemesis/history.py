@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import disks
+import packs
 from record import LAYERS
 
 # Holders may be so many closed volumes behind with their packing.
@@ -16,6 +17,8 @@ UNPACKED_VOLUMES = 2
 class ClosedHistory:
     def __init__(self, nemesis: Any, callers: Any, demand: Callable[[str, Callable[[], bool]], bool]) -> None:
         self.nemesis, self.callers, self.network, self.recorder, self.demand = nemesis, callers, nemesis.network, nemesis.recorder, demand
+        # The batches of each block, from height 1 on.
+        self.blocks: list[list[dict[str, Any]]] = []
 
     def honest(self, layer: str) -> str:
         return str(self.nemesis.dice.choice([node for node in self.nemesis.committees.of[layer] if node not in self.nemesis.liars[layer]]))
@@ -37,11 +40,27 @@ class ClosedHistory:
         for file in deleted:
             self.recorder.note("step", check="closed-files-heal", story="history", what=f"{file} is back", got=file.exists(), lawful=[True], evidence="")
 
-    def note_open_blocks(self, height: int) -> None:
+    def note_blocks(self, height: int) -> None:
         """Records how many batches each block has that a holder may not have packed. Those of volume 0 follow from the audit's total."""
         above = max(1, height // self.network.volume_blocks - UNPACKED_VOLUMES) * self.network.volume_blocks
-        batches = [len(self.callers.insist(f"/v1/blocks/{it}")["batches"]) for it in range(above + 1, height + 1)]
-        self.recorder.note("open-blocks", above=above, batches=batches)
+        if height > self.network.volume_blocks:
+            self.blocks = [self.callers.insist(f"/v1/blocks/{it}")["batches"] for it in range(1, height + 1)]
+        self.recorder.note("open-blocks", above=above, batches=list(map(len, self.blocks[above:])))
+
+    def read_packs(self) -> None:
+        """Records the batches of which a stopped holder's volumes have no true piece. One in which a bit was flipped is left out."""
+        size, holders = self.network.volume_blocks, self.nemesis.committees.of["storage"]
+        for seat, node in enumerate(holders):
+            files, spoiled, lacking, count = disks.closed_files(self.nemesis.data(node)), self.nemesis.still_spoiled(node), set(), 0
+            proofs = {file.name: file for file in files.get("proofs", []) if file not in spoiled}
+            for pack in files.get("packs", []):
+                named = [batch for block in self.blocks[int(pack.name) * size:][:size] for batch in block]
+                if named and pack not in spoiled and pack.name in proofs:
+                    held = packs.batches_held(pack, proofs[pack.name], seat, len(holders), named[0]["pieces_needed"])
+                    lacking |= {batch["id"] for batch in named}.difference(held)
+                    count += len(named)
+            if count:
+                self.recorder.note("packs", node=node, batches=count, lacking=sorted(lacking))
 
     def audit_in_parts(self, own: Path) -> None:
         """The checkpoint is that of a whole audit, which writes none if an executor has signed a false root."""

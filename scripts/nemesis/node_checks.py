@@ -122,7 +122,9 @@ class NodeJudge:
                     self.check("ready-is-whole", is_whole and not printed["blocks_missing"], node, tables, filed, "at height", printed["height"])
                 elif printed["layer"] == "storage":
                     pieces, batches = tables.get("pieces", 0), self.batches_above(min(filed.get("packs", 0), filed.get("proofs", 0)))
-                    self.check("ready-is-whole", pieces + printed["pieces_missing"] >= batches - self.audited("void_batches"), node, filed, printed, "of", batches)
+                    lacking = [batch for packs in self.events["packs"] if packs["node"] == node for batch in packs["lacking"]]
+                    self.check("ready-is-whole", pieces + printed["pieces_missing"] >= batches + len(lacking) - self.audited("void_batches"),
+                               node, filed, "lacks in its packs", lacking[:3], printed, "of", batches)
                     self.check("unordered-pieces-go", pieces <= batches + given_up, node, tables, "of", batches + given_up, "batches")
         for event in self.events["inspect-running"]:
             self.check("inspect-is-harmless", event["code"] == 2, event)

@@ -1,5 +1,6 @@
 """The member's gateways and folders, and what befalls them. These faults overlap the nodes' storms."""
 
+import os
 import random
 import re
 import shutil
@@ -11,6 +12,8 @@ from pathlib import Path
 from typing import Any
 
 import disks
+from faults import CLOCK_ERRORS_SECONDS
+from network import FAKETIME, faked_clock, write_clock
 from node_checks import BUGS
 
 MEMBER = 42
@@ -29,17 +32,23 @@ class Fleet:
         self.story, self.is_calm = story, threading.Event()
         self.gateways: list[Any] = [story.office(MEMBER, seed) for _ in range(COUNT)]
         self.folders: list[Any] = [story.office(MEMBER, seed) for _ in range(COUNT)]
-        for gateway in self.gateways:
+        # It has the member's key, but none that can spend.
+        self.keyless = story.office(MEMBER, story.network.seed("account", -1))
+        self.with_wrong_clocks = [self.gateways[0], self.folders[0], self.keyless] if FAKETIME else []
+        for office in self.with_wrong_clocks:
+            write_clock(clock := office.folder.with_suffix(".clock"), 0)
+            office.environment = os.environ | faked_clock(clock)
+        for gateway in [*self.gateways, self.keyless]:
             (gateway.folder / "gateway").mkdir(mode=0o700)
             shutil.copy(story.network.folder / "gateway/token", gateway.folder / "gateway")
-        with ThreadPoolExecutor(COUNT) as pool:
-            list(pool.map(self.start, self.gateways))
+        with ThreadPoolExecutor(COUNT + 1) as pool:
+            list(pool.map(self.start, [*self.gateways, self.keyless]))
 
     def start(self, gateway: Any) -> None:
         self.story.step("gateway-starts-rightly", "a replica's start", gateway.start(), "listening", log=gateway.last_words())
 
-    def log(self, what: str, office: Any) -> None:
-        self.story.recorder.note("fault", what=f"replica: {what}", targets=[office.folder.name])
+    def log(self, what: str, office: Any, **more: object) -> None:
+        self.story.recorder.note("fault", what=f"replica: {what}", targets=[office.folder.name], **more)
 
     def harm(self, office: Any, siblings: list[Any], cache: str, dice: random.Random) -> None:
         """Nothing runs in the office meanwhile. Its backup is of any age."""
@@ -81,11 +90,18 @@ class Fleet:
             self.harm(gateway, self.gateways, "gateway/keys", dice)
             self.start(gateway)
 
+    def skew_clock(self, office: Any, dice: random.Random) -> None:
+        clock, seconds = office.folder.with_suffix(".clock"), dice.choice(CLOCK_ERRORS_SECONDS) * dice.choice([1, -1])
+        self.log("wrong clock", office, seconds=seconds)
+        write_clock(clock, seconds)
+        self.is_calm.wait(dice.uniform(2, 20))
+        write_clock(clock, 0)
+
     def expect_alive(self, gateway: Any) -> None:
         self.story.step("gateway-survives", "a replica's exit code", gateway.child.poll(), None, log=gateway.last_words())
 
     def close(self) -> None:
-        for gateway in self.gateways:
+        for gateway in [*self.gateways, self.keyless]:
             self.expect_alive(gateway)
             gateway.stop()
             bugs = re.findall(f".*(?:{BUGS}).*", gateway.log.read_text(errors="replace"))

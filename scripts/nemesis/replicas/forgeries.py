@@ -70,6 +70,10 @@ def cancelled_before_it_paid(_: Json) -> Json:
     return {"action": "cancel", "via": "forged", "status": 200, "rows": [], "run": {"settled": 0, "height": 2 ** 62}}
 
 
+def denied(kind: str, **fields: Any) -> Forger:
+    return also_told(kind, lambda it: {"sent": it["done"] + 1, "done": it["done"] + 2, "rows": []} | fields)
+
+
 PAYING = ("transfer", "bulk", "file", "run", "unnamed run")
 FORGERIES: list[tuple[str, str, Forger]] = [
     *(("replicas-pay-once", f"a payment of a {kind} runs twice", also_ran(kind, "settled")) for kind in PAYING),
@@ -88,5 +92,9 @@ FORGERIES: list[tuple[str, str, Forger]] = [
     ("look-up-is-true", "a run counts too few rows", also_told("run", cancelled_before_it_paid)),
     ("replica-status-is-true", "a replica has a fault", also_told("transfer", lambda _: {"status": 500, "final": False})),
     ("replica-status-is-true", "pay ends with 0 and a row is unknown", also_told("run", lambda _: rows("unknown") | {"status": 0})),
+    *(("paid-is-never-denied", f"a paid key is told {advice}", denied("transfer", retry=advice)) for advice in ("corrected", "new-key")),
+    *(("paid-is-never-denied", f"a paid run exits with {code}", denied("run", status=code)) for code in (1, 2)),
+    ("paid-is-never-denied", "a paid row is called unsent", denied("run", **rows("unsent"))),
+    ("paid-is-never-denied", "a paid file is rejected", denied("file", **rows("AG01"))),
     ("no-key-used-twice", "audit finds a key used twice", every("audit", lambda it: {"printed": it["printed"] | {"keys_used_twice": 1}})),
 ]

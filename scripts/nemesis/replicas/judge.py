@@ -17,6 +17,7 @@ def judge_replicas(events: dict[str, list[Json]], check: Callable[..., None]) ->
     for subject in judging.subjects:
         judging.agreement(subject)
         judging.causes(subject)
+        judging.repeats(subject)
         if events["story-feed"]:
             judging.truth(subject)
             judging.cancellations(subject)
@@ -71,12 +72,28 @@ class ReplicaJudge:
                 self.check("look-up-is-true", answer["floor"] <= answer["height"] < min(heights, default=2 ** 63), brief, "was used at", heights[:1])
             if answer["via"] == "command":
                 is_true = {0: outcomes == {"settled"}, 1: outcomes - {"settled"} and not outcomes & set(OPEN), 3: True, None: True}.get(answer["status"])
+            elif answer.get("spoiled") and answer["retry"] == "look-up":
+                is_true = 400 <= answer["status"] < 500
             elif answer["final"]:
                 is_whole = answer["status"] == 404 or answer["run"] or outcomes and (answer["action"] == "look" or not outcomes & set(OPEN))
                 is_true = (answer["status"], answer["code"]) in STATUSES[answer["action"]] and is_whole
             else:
                 is_true = answer["status"] in (0, 202, 429, 503)
             self.check("replica-status-is-true", is_true and outcomes <= {*OPEN, *FINAL}, subject.kind, outcomes, brief)
+
+    def repeats(self, subject: Subject) -> None:
+        """Once a request has been told of a settled row, no repeat of it hears that it paid nothing, or that this row has another end."""
+        told: dict[tuple[int, int], float] = {}
+        tries = [it for it in self.answers[subject.name] if it["action"] == "pay"]
+        for answer in tries:
+            for index, row in enumerate(answer["rows"]):
+                if row.outcome == "settled":
+                    told.setdefault((answer["variant"], index), answer["done"])
+        for answer in tries:
+            if paid := {index for (variant, index), when in told.items() if variant == answer["variant"] and when < answer["sent"]}:
+                denied = [row for index, row in enumerate(answer["rows"]) if index in paid and row.outcome not in ("settled", "unknown")]
+                says_unpaid = answer.get("retry") in ("corrected", "new-key") or answer["status"] == 2 or answer["status"] == 1 and not answer["rows"]
+                self.check("paid-is-never-denied", not says_unpaid and not denied, subject.kind, {**answer, "rows": denied[:3]})
 
     def causes(self, subject: Subject) -> None:
         """Nothing is cancelled unless somebody has asked for it, and nothing expires before its deadline."""

@@ -10,9 +10,9 @@ from functools import partial
 from typing import Any
 
 from .fleet import COUNT, MEMBER, Fleet
-from .subjects import Json, Payment, Row, Subject
+from .repeats import Repeats
+from .subjects import ASSET, Json, Payment, Row, Subject
 
-ASSET = f"SIDE@{MEMBER}"
 BALANCE = 10 ** 9
 ACCOUNTS = 14
 CALLERS = 8
@@ -22,6 +22,8 @@ class Payers:
     def __init__(self, story: Any) -> None:
         self.story, self.recorder = story, story.recorder
         self.subjects: list[Subject] = []
+        # Each subject and variant of which some answer has had a settled row.
+        self.paid: list[tuple[Subject, int]] = []
         self.folder_locks = [threading.Lock() for _ in range(COUNT)]
         self.has_ended = False
 
@@ -33,6 +35,9 @@ class Payers:
         self.fleet = Fleet(self.story, key[0])
         steps: list[Callable[[random.Random], None]] = [*[self.call_gateways] * CALLERS, self.run_commands]
         steps += [partial(self.fleet.strike, gateway) for gateway in self.fleet.gateways]
+        repeats = Repeats(self)
+        steps += [repeats.by_gateway, repeats.by_gateway, repeats.by_command]
+        steps += [partial(self.fleet.skew_clock, office) for office in self.fleet.with_wrong_clocks]
         self.threads = [threading.Thread(target=self.repeat, args=[step, random.Random(self.story.dice.random())], daemon=True) for step in steps]
         for thread in self.threads:
             thread.start()
@@ -78,9 +83,11 @@ class Payers:
 
     def note(self, subject: Subject, rows: list[Row], answer: Json, **fields: Any) -> None:
         run = answer.get("run") if isinstance(answer.get("run"), dict) else answer
-        self.recorder.note("keyed", subject=subject.name, rows=rows, code=answer.get("code"), height=answer.get("height"),
+        self.recorder.note("keyed", subject=subject.name, rows=rows, code=answer.get("code"), retry=answer.get("retry"), height=answer.get("height"),
                            run=run if run and "state" in run and subject.is_run() else None, detail=answer.get("detail") or answer.get("error"), **fields)
         subject.floor = max(subject.floor, *(row.height or 0 for row in rows), 0)
+        if fields["variant"] is not None and any(row.outcome == "settled" for row in rows):
+            self.paid.append((subject, fields["variant"]))
 
     def by_gateway(self, subject: Subject, action: str, gateway: Any, variant: int | None = None, wait: int = 10, timeout: float = 40) -> bool:
         """Says whether the answer was final."""
@@ -92,14 +99,14 @@ class Payers:
             status, answer = gateway.http(f"{subject.path()}?wait={wait}", timeout=timeout)
         else:
             status, answer = gateway.http(f"{subject.path()}?wait={wait}", method="DELETE", timeout=timeout)
-        rows, answer = (subject.rows_of_report(answer), {}) if isinstance(answer, str) else (subject.rows_of_json(answer), answer)
+        rows, answer = subject.read(answer)
         is_final = status != 202 and answer.get("retry") != "same"
         self.note(subject, rows, answer, action=action, variant=variant, via=gateway.folder.name, sent=sent, floor=floor, status=status, final=is_final)
         return bool(is_final)
 
     def by_command(self, subject: Subject, variant: int, index: int, dice: random.Random, kill_after: float = 600) -> bool:
-        office, suffix = self.fleet.folders[index], ".csv" if subject.is_run() else ".xml"
-        file = self.story.write(self.story.ref() + suffix, subject.text(variant, ASSET))
+        office = self.fleet.folders[index]
+        file = self.story.write(self.story.ref() + subject.suffix(), subject.text(variant, ASSET))
         report = file.with_name(f"report-{file.name}")
         with self.folder_locks[index]:
             if not self.fleet.is_calm.is_set():

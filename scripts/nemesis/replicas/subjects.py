@@ -8,6 +8,9 @@ from xml.etree import ElementTree
 from forms import FILE_OUTCOMES, pain_001, pain_002
 from record import iso
 
+from .fleet import MEMBER
+
+ASSET = f"SIDE@{MEMBER}"
 Json = dict[str, Any]
 
 
@@ -38,6 +41,9 @@ class Subject:
     def is_run(self) -> bool:
         return self.kind.endswith("run")
 
+    def suffix(self) -> str:
+        return ".csv" if self.is_run() else ".xml"
+
     def path(self) -> str:
         if self.kind == "end-to-end":
             return f"/v1/accounts/{self.variants[0][0].payer}/end-to-end-ids/{self.name}"
@@ -61,6 +67,10 @@ class Subject:
 
     def all_rows(self, row: Row) -> list[Row]:
         return [row] * len(self.variants[0])
+
+    def read(self, answer: Json | str) -> tuple[list[Row], Json]:
+        """Gives the rows of a gateway's answer, and its fields, of which a report has none."""
+        return (self.rows_of_report(answer), {}) if isinstance(answer, str) else (self.rows_of_json(answer), answer)
 
     def rows_of_json(self, answer: Json) -> list[Row]:
         if answer.get("code") == "key-reused":

@@ -105,9 +105,9 @@ class Story:
                      *({"type": "issue", "to": number, "amount": str(balance), "asset": asset} for number, balance in zip(numbers, balances) if balance))
         return numbers
 
-    def granary(self, *words, folder=None, kill_after=600):
+    def granary(self, *words, folder=None, kill_after=600, environment=None):
         with self.commands:
-            return self.network.granary(*words, folder=folder, kill_after=kill_after)
+            return self.network.granary(*words, folder=folder, kill_after=kill_after, environment=environment)
 
     def until_known(self, *words, folder=None):
         def attempt():
@@ -135,10 +135,10 @@ class Office:
             shutil.copy(story.network.folder / name, folder)
         for name, key in (("member.key", story.network.seed("client", member)), ("accounts.key", seed)):
             write_key(folder / name, key)
-        self.log = folder.with_suffix(".log")
+        self.log, self.environment = folder.with_suffix(".log"), None
 
     def granary(self, *words, kill_after=600):
-        return self.story.granary(*words, folder=self.folder, kill_after=kill_after)
+        return self.story.granary(*words, folder=self.folder, kill_after=kill_after, environment=self.environment)
 
     def start(self, host="127.0.0.1"):
         """Gives `listening`, or the exit code of a gateway that refused to start."""
@@ -147,7 +147,7 @@ class Office:
         self.port = self.port or reserved_port()
         with open(self.log, "a") as log:
             self.child = subprocess.Popen(self.story.network.command("gateway", "run", "--listen", f"{host}:{self.port}", folder=self.folder),
-                                          stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                                          env=self.environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
 
         def attempt():
             with socket.socket() as probe:
