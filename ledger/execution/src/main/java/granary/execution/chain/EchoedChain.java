@@ -24,6 +24,7 @@ import granary.protocol.verify.Verified;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ public final class EchoedChain {
 
     /** A log that has stood below the opening block for this many ticks restarts from it, since only leavers may have the rest. */
     private static final int MAX_TICKS_BELOW_OPENING = 8;
+
+    /** A stopped node's tip moves over at most this many stored blocks in a tick. */
+    private static final int MAX_READS_A_TICK = 1024;
 
     public interface Listener {
         /** The log holds further blocks, or further ones are confirmed. */
@@ -288,9 +292,21 @@ public final class EchoedChain {
             skipAheadIfLost(follower.tip());
         }
         relay.tick(recovery.isStopped());
+        if (recovery.isStopped()) {
+            standByAllThatIsDue();
+        }
         server.serveParked();
         step();
         status.update();
+    }
+
+    /** A stopped node echoes nothing, and must report on whatever its peers have echoed, under whichever proof it got that. */
+    private void standByAllThatIsDue() {
+        LongStream.rangeClosed(log.head().height() + 1, log.writtenHeight())
+                .limit(MAX_READS_A_TICK)
+                .mapToObj(log.stored()::block)
+                .takeWhile(block -> block != null && timeCheck.isDue(block.header()))
+                .forEach(block -> log.standBy(block.header()));
     }
 
     /** A peer's word that a block exists makes the follower ask more orderers for it soon. */
@@ -302,7 +318,7 @@ public final class EchoedChain {
 
     private void onFinalized(Verified<ChainSegment> segment) {
         log.append(segment);
-        // Ordering can start again only from a block with a finalization of its own, so no other is echoed.
+        // Peers must be able to fetch what is echoed from this log, so that needs a finalization of its own.
         if (segment.value().bridge().isEmpty()) {
             timeCheck.add(log.top());
         }
@@ -344,6 +360,7 @@ public final class EchoedChain {
         log.confirm(echoedHeight);
         timeCheck
                 .takeDue(Math.max(log.confirmedHeight(), tally.heightEchoedBy(executors.quorum(), NEVER)))
+                .filter(due -> due.height() > log.head().height())
                 .ifPresent(log::standBy);
         endLossIfCovered(echoedHeight);
         log.sync();

@@ -3,6 +3,8 @@ package granary.testbed.sim.epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.ordering.chain.OrderingTable;
+import granary.protocol.chain.Block;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.ChainSegment;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.MembershipMessage;
@@ -12,6 +14,7 @@ import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
+import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.ArrayList;
@@ -69,6 +72,43 @@ class OddProofsTest {
 
         assertThat(odd).containsExactly(away);
         onlyAncestors.lift();
+        Boundaries.saveInNewestEpoch(ledger);
+    }
+
+    @Test
+    void anExecutorThatWasGivenTheLastBlockUnderABridgeReportsOnIt() {
+        SimNode lagging = ledger.execution().getFirst();
+        ledger.checkers().chain().allowRecoveries();
+        lagging.crash();
+        ledger.save(ledger.transfer(0, 1, 5));
+        var withheld = new ArrayList<ChainSegment>();
+        SimNetwork.Rule cut = world.links()
+                .drop(sent -> ledger.ordering().contains(sent.from())
+                        && ledger.execution().contains(sent.to())
+                        && sent.message() instanceof ChainMessage.Blocks(ChainSegment segment)
+                        && withheld.add(segment));
+        world.runFor(2000);
+        ledger.ordering().forEach(SimNode::wipe);
+        cut.lift();
+        var bridged = new ArrayList<BlockHeader>();
+        SimNetwork.Rule lie = world.links().rewrite(sent -> {
+            if (!(sent.to().equals(lagging) && sent.message() instanceof ChainMessage.Blocks(ChainSegment whole))) {
+                return sent.message();
+            }
+            ChainSegment next = withheld.getLast();
+            bridged.add(whole.last());
+            return new ChainMessage.Blocks(new ChainSegment(
+                    whole.blocks(), next.blocks().stream().map(Block::header).toList(), next.finalization()));
+        });
+        lagging.start();
+        world.runUntil(() -> !bridged.isEmpty());
+        lie.lift();
+        world.runFor(1000);
+        ledger.execution().getLast().crash();
+
+        Block opening = new SimRecovery(world, 1).carryOut(false);
+
+        assertThat(opening.header().follows(bridged.getFirst())).isTrue();
         Boundaries.saveInNewestEpoch(ledger);
     }
 
