@@ -55,6 +55,9 @@ public final class RecoveryPlanner {
     /** The same answers, by the height that was asked about. */
     private final Map<Long, Map<NodeId, Reported>> probes = new HashMap<>();
 
+    /** Each log's highest block when a plan was first asked for. Ordering may go on, and a search that followed it would never end. */
+    private final Map<NodeId, Long> firstTops = new HashMap<>();
+
     private final Set<NodeId> everWhole = new HashSet<>();
 
     /** Those that say they have adopted a block which can have no handover. Their answers count for nothing. */
@@ -112,8 +115,10 @@ public final class RecoveryPlanner {
     /**
      * Returns the plan with the highest base that the answers allow, which no member has signed yet. It is forced only if it must be, and
      * repeats a block only if that may have a handover. None has, if n − f intact logs have adopted nothing.
+     * Call this only once the logs have had time to take every final block.
      */
     public Optional<RecoveryPlan> plan(boolean mayForce) {
+        answers.forEach((executor, own) -> firstTops.putIfAbsent(executor, own.lastKey()));
         boolean searchHasEnded = searchedHeights().stream()
                 .allMatch(height -> answersAbout(height).size() >= reportsNeeded);
         Predicate<Reported> isWhole = answer -> answer.report().statement().whole();
@@ -171,12 +176,11 @@ public final class RecoveryPlanner {
      * that has confirmed a higher block reports that one, and so sends the search upwards.
      */
     private List<Long> searchedHeights() {
-        long reached = answers.values().stream()
-                .map(NavigableMap::lastKey)
-                .sorted(Comparator.reverseOrder())
-                .skip(reportsNeeded - 1L)
-                .findFirst()
-                .orElse(0L);
+        long reached = Math.min(
+                reachedBy(reportsNeeded, answers.values().stream().map(NavigableMap::lastKey))
+                        .orElse(0L),
+                reachedBy(verifier.epoch().execution().faults() + 1, firstTops.values().stream())
+                        .orElse(Long.MAX_VALUE));
         var searched = new ArrayList<Long>();
         long shared = 0;
         for (long bit = Long.highestOneBit(reached); bit > 0; bit /= 2) {
@@ -199,6 +203,10 @@ public final class RecoveryPlanner {
             shared = above + alike >= reportsNeeded ? height : shared;
         }
         return searched;
+    }
+
+    private static Optional<Long> reachedBy(int logs, Stream<Long> tops) {
+        return tops.sorted(Comparator.reverseOrder()).skip(logs - 1L).findFirst();
     }
 
     private Collection<Reported> answersAbout(long height) {

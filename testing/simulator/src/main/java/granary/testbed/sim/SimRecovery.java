@@ -90,6 +90,10 @@ public final class SimRecovery {
         return plan.with(agreed(plan.adoption().statement()));
     }
 
+    public RecoveryPlanner planner() {
+        return planner;
+    }
+
     public String lack() {
         return planner.lack();
     }

@@ -42,7 +42,7 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                 return plan;
             }
             String lack = planner.lack()
-                    + (planner.plan(true).isPresent()
+                    + (hasWaited && planner.plan(true).isPresent()
                             ? ". If no further executor can be started, only --force can go on"
                             : mayForce
                                     ? ". A forced plan must keep what each executor says is confirmed. "

@@ -34,6 +34,7 @@ import granary.testbed.sim.ledger.Simulation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -300,6 +301,24 @@ class RecoveryTest {
         assertThat(recovery.gather(false)).isEmpty();
         recovery.carryOut(true);
 
+        assertGoesOn();
+    }
+
+    @Test
+    void aPlanCanBeForcedThoughOrderingAddsBlocksFasterThanTheMembersAsk() {
+        new SimRecovery(world, 1).gather(false).orElseThrow();
+        ledger.execution().getFirst().wipe();
+        ledger.execution().getLast().crash();
+        var recovery = new SimRecovery(world, 2);
+        Optional<RecoveryPlan> plan = Optional.empty();
+
+        for (int polls = 0; polls < 20 && plan.isEmpty(); polls++) {
+            recovery.ask();
+            world.runFor(2250);
+            plan = recovery.planner().plan(true);
+        }
+
+        recovery.enact(recovery.signed(plan.orElseThrow()));
         assertGoesOn();
     }
 
