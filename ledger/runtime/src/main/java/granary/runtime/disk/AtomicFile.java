@@ -70,6 +70,20 @@ public final class AtomicFile {
         place(file, partial -> Files.write(partial, contents), "rw-rw-rw-", true);
     }
 
+    /** Unlike a move, this fails atomically if the name is taken. */
+    static void nameUnlessTaken(Path partial, Path file) throws IOException {
+        try {
+            Files.createLink(file, partial);
+        } catch (FileSystemException | UnsupportedOperationException _) {
+            // A USB stick may have no hard links. The file is then empty for a moment.
+            Files.move(
+                    partial,
+                    Files.createFile(file),
+                    StandardCopyOption.ATOMIC_MOVE,
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
     private static void copyAccess(Path from, Path to) throws IOException {
         PosixFileAttributes old = Files.readAttributes(from, PosixFileAttributes.class);
         PosixFileAttributeView view = Files.getFileAttributeView(to, PosixFileAttributeView.class);
@@ -101,8 +115,7 @@ public final class AtomicFile {
             if (replacing) {
                 Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
             } else {
-                // Unlike a move, a link fails atomically if the name is taken.
-                Files.createLink(file, partial);
+                nameUnlessTaken(partial, file);
             }
         } finally {
             Files.deleteIfExists(partial);
