@@ -7,4 +7,4 @@ The member gave half the nodes a charter with one more signature. `status` showe
 `status` now shows the pending charter of its own verified directory, on no node's word. For others it counts the charter and each signer apart.
 `charter submit` had the same mistake, and now takes the most frequent reason before the most frequent words.
 
-Test: `EpochChangeTest`. It calls methods that were private, so it was not run without the fix.
+Test: `EpochChangeTest`. It failed with the old way of counting put back.

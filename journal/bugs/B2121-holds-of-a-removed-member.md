@@ -21,4 +21,4 @@ None.
 ## Tests
 
 `MembersIT` places and releases holds after the removal.
-Without the fixes that test stops earlier, at B2128's step, so only the report's run on real processes showed this one failing.
+It failed there with this fix undone.

@@ -21,7 +21,7 @@ None. A draft that names a member's replaced key is refused by the ledger, and n
 ## Tests
 
 `MembersIT` submits a settled draft again after the removal.
-Without the fixes that test stops earlier, at B2128's step, so only the report's run on real processes showed this one failing.
+It failed there with this fix undone.
 
 ## Attempts to break it
 

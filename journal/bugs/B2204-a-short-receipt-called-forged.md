@@ -20,4 +20,4 @@ A forgery that names an unknown epoch gets 3 as well.
 
 ## Tests
 
-`MembersIT` verifies a short receipt with genesis alone. That step was not run without the fix.
+`MembersIT` verifies a short receipt with genesis alone. That step failed without the fix.

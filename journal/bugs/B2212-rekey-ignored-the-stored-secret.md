@@ -7,4 +7,4 @@ The command read the file only if the folder's key was a present one, and otherw
 
 It now finds the member in the last epoch that named the key, and gets the secret as every payer does. That costs nothing. The gateway's install step now names the file too.
 
-Test: `MembersIT` rekeys a folder whose second key has been retired.
+Test: `MembersIT` rekeys a folder whose second key has been retired, and failed there without the fix.
