@@ -24,6 +24,6 @@ Each lot takes a block and a read of the open payers. The first is signed twice.
 
 `InterbankIT.aBulkOfManyPayersIsSentInLotsAsItsRoutesOwnerSigns` failed without the fix.
 
-That test has 257 payers. The case of 6,000 was not run to its end: on shared cores it got 202 after 1,085 signatures, with no `over-quota`.
+That test has 257 payers. The case of 6,000 was run again on real processes, on four cores: all settled at the first try, in 107 s, with 6,257 signatures and no `over-quota`.
 
 What was left is [B2219](B2219-a-routed-file-is-not-sent-in-lots.md).

@@ -64,7 +64,9 @@ public final class DatabaseUrl {
 
     /** What the URL says overrides the defaults. */
     Connection connect(Properties defaults) throws SQLException {
-        return Objects.requireNonNull(new Driver().connect(jdbcUrl, over(defaults)));
+        Properties settings = over(defaults);
+        PGProperty.SOCKET_FACTORY.set(settings, TimedSockets.class.getName());
+        return Objects.requireNonNull(new Driver().connect(jdbcUrl, settings));
     }
 
     /** Returns all that the driver will go by. */

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.runtime.SetupException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +16,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +42,23 @@ class DatabaseUrlTest {
                                 .map(settings::getProperty)
                                 .toList()))
                 .isEqualTo(meant);
+    }
+
+    /** B2265. The first message is too large for the sockets' buffers, as a page of entries can be. */
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aServerThatReadsNothingIsAnOutage() throws IOException {
+        try (var deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var url = new DatabaseUrl("postgresql://granary@localhost:%d/db?sslmode=disable&socketTimeout=1"
+                    .formatted(deaf.getLocalPort()));
+            var large = new Properties();
+            large.setProperty("options", "x".repeat(16 << 20));
+
+            assertThatThrownBy(() -> url.connect(large))
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            failure -> assertThat(SqlFailures.passes(failure)).isTrue());
+        }
     }
 
     @Test

@@ -1,0 +1,67 @@
+package granary.backoffice.sql;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.SocketFactory;
+
+/**
+ * Makes the driver's sockets, whose timeout covers writes too. A plain socket's covers only reads, so a write to a server that
+ * has stopped may never end. The driver connects each socket itself.
+ */
+public final class TimedSockets extends SocketFactory {
+    private static final class TimedSocket extends Socket {
+        @Override
+        public OutputStream getOutputStream() throws IOException {
+            return new FilterOutputStream(super.getOutputStream()) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    long timeoutMillis = getSoTimeout() == 0 ? Long.MAX_VALUE : getSoTimeout();
+                    Future<Boolean> closing = ForkJoinPool.commonPool()
+                            .schedule(
+                                    () -> {
+                                        TimedSocket.this.close();
+                                        return true;
+                                    },
+                                    timeoutMillis,
+                                    TimeUnit.MILLISECONDS);
+                    try {
+                        out.write(bytes, offset, length);
+                    } finally {
+                        closing.cancel(false);
+                    }
+                }
+            };
+        }
+    }
+
+    @Override
+    public Socket createSocket() {
+        return new TimedSocket();
+    }
+
+    @Override
+    public Socket createSocket(String host, int port) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Socket createSocket(InetAddress host, int port) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
+        throw new UnsupportedOperationException();
+    }
+}
