@@ -7,4 +7,4 @@ Once the seat had been given back, `FairBlame` called it evidence against an hon
 
 It now excuses exactly those votes: a proposal that a faulty leader sent in a view for which it had already proposed another block. A second vote by the honest owner is still a violation.
 
-That seed passes with this change. No lasting test reaches the case.
+That seed passes with this change. `CheckersTest.aSecondProposalIsExcusedOnlyIfALiarHadTheSeat` failed when it was undone for a trial.

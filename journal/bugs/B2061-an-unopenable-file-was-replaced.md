@@ -26,3 +26,4 @@ None is known. `inspect` exits with 2 for a file that it cannot open, where it c
 ## Tests
 
 `FilesContractTest` runs on the real and the simulated files. `ClosedHistoryTest.aFileThatCannotBeOpenedIsKept`, and `PacksTest`'s `aPackThatCannotBeOpenedIsKeptAndHoldsUpNoOther` and `aVolumeThatCannotBeRepairedHoldsUpNoOther`.
+All failed when the fix was undone for a trial.

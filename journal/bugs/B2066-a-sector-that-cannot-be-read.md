@@ -11,4 +11,9 @@ The [salvage](../salvage.md) reads such a file from a copy that has zeros for th
 
 Counting RocksDB's errors was rejected. Their words depend on the locale, and after each restart the node would say `ready` until a reader met the sector again.
 
-It costs a halt of 30 s for each file with a bad sector. `DatabaseSalvageTest.aSectorThatCannotBeReadIsWaitedForAndThenCostsOnlyItsPieces` tests it.
+It costs a halt of 30 s for each file with a bad sector. In `DatabaseSalvageTest`, `aSectorThatCannotBeReadIsWaitedForAndThenCostsOnlyItsPieces` and `aFailureIsDamageOnceItsFileHasStayedUnreadable` test it.
+Both failed when every error was made to count as passing again.
+
+## In a key cache
+
+[B2067](B2067-sound-key-cache-deleted.md) has that half's fix and its test.

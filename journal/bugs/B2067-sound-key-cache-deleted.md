@@ -24,4 +24,5 @@ Two passing failures of a disk in one process's life cost a reading of the keys.
 
 ## Tests
 
-In `PaymentKeysTest`, `anExecutorThatLacksTheLastUseCostsNoCache` and `aPayerWhoseFolderWasDeletedLocksItAgainBeforeItOpensACacheThere` failed without the fix. The full disk and the unreadable sector have no committed test.
+In `PaymentKeysTest`, `anExecutorThatLacksTheLastUseCostsNoCache` and `aPayerWhoseFolderWasDeletedLocksItAgainBeforeItOpensACacheThere` failed without the fix. So did `aCacheIsReadAnewOnlyIfItsDiskFailsAgainAndIsNotFull`, for the full disk and the unreadable sector.
+That test throws the disk's errors on the follower's thread, and has no failing device.

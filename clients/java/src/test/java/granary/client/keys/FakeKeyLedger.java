@@ -25,7 +25,9 @@ import granary.protocol.transaction.TransactionKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +44,7 @@ final class FakeKeyLedger implements KeyLedger {
     private long floor;
     private final List<Long> askedFrom = new CopyOnWriteArrayList<>();
     private final CountDownLatch failed = new CountDownLatch(1);
+    private final Queue<RuntimeException> thrown = new ConcurrentLinkedQueue<>();
     private boolean holding;
     private boolean lagging;
     private int failingFrom = Integer.MAX_VALUE;
@@ -49,6 +52,10 @@ final class FakeKeyLedger implements KeyLedger {
     @Override
     public CompletableFuture<KeyLogReading> keyLog(
             int member, KeyLog kind, long from, Duration wait, Duration timeout) {
+        RuntimeException failure = thrown.poll();
+        if (failure != null) {
+            throw failure;
+        }
         askedFrom.add(from);
         return CompletableFuture.supplyAsync(
                 () -> page((int) from), CompletableFuture.delayedExecutor(wait.toMillis() / 50, TimeUnit.MILLISECONDS));
@@ -85,6 +92,11 @@ final class FakeKeyLedger implements KeyLedger {
 
     synchronized void failFrom(int index) {
         failingFrom = index;
+    }
+
+    /** Throws this on the thread that follows the log, where a failure of its cache would be thrown. */
+    void throwAtNextRead(RuntimeException failure) {
+        thrown.add(failure);
     }
 
     void awaitFailure() throws InterruptedException {

@@ -19,6 +19,7 @@ import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -36,6 +37,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(300)
 class PaymentKeysTest {
@@ -113,6 +116,26 @@ class PaymentKeysTest {
             assertThat(payer.progress()).isEqualTo(new KeyProgress(true, false, 30_010, 30_010));
         }
         assertThat(ledger.askedFrom()).containsOnlyOnce(29_999L).isSubsetOf(29_999L, 30_010L);
+    }
+
+    /** B2066 and B2067. */
+    @ParameterizedTest
+    @CsvSource({"Input/output error, 1, false", "Input/output error, 2, true", "No space left on device, 2, false"})
+    void aCacheIsReadAnewOnlyIfItsDiskFailsAgainAndIsNotFull(String error, int times, boolean isReadAnew) {
+        ledger.fill(keys(0, 100));
+        try (var payer = open("cache")) {
+            payer.view(patience());
+        }
+        ledger.askedFrom().clear();
+        for (int time = 0; time < times; time++) {
+            ledger.throwAtNextRead(new DiskFailedException(error));
+        }
+
+        try (var payer = open("cache")) {
+            KeyView view = payer.view(patience());
+            assertThat(keys(0, 100)).allMatch(key -> view.find(key).isPresent());
+        }
+        assertThat(ledger.askedFrom().contains(0L)).isEqualTo(isReadAnew);
     }
 
     /** B850. */

@@ -1,5 +1,6 @@
 package granary.testbed.sim.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.client.answer.Answer;
@@ -16,6 +17,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
+import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
@@ -41,6 +43,7 @@ import granary.testbed.sim.Violation;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 /** The checkers can fail. Each test makes a node misbehave without telling them that it is faulty. */
@@ -228,6 +231,31 @@ class CheckersTest {
         assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_PIECE));
         assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.BAD_CODING));
         assertCaught("blames honest storage:1", () -> accuser.monitor().blame(seat.id(), Fault.UNEXPECTED_MESSAGE));
+    }
+
+    /** B1300. */
+    @Test
+    void aSecondProposalIsExcusedOnlyIfALiarHadTheSeat() {
+        SimNode leader = ledger.ordering().getFirst();
+        var pastLies = new PastLies(world::verifier);
+        LongFunction<Signed<Vote>> proposeAt = millis -> {
+            Block block = Block.after(
+                    BlockHeader.first(world.genesis()), 1, millis, AvailabilityCertificate.EMPTY, Reservations.FULL);
+            Signed<Vote> vote = leader.identity().signed(Vote.toNotarize(1, block.digest()));
+            pastLies.sent(leader, List.of(), new OrderingMessage.Proposal(block, vote));
+            return vote;
+        };
+        Signed<Vote> first = proposeAt.apply(world.wallMillis() + 1);
+        Signed<Vote> owners = proposeAt.apply(world.wallMillis() + 2);
+        leader.markFaulty();
+        Signed<Vote> liars = proposeAt.apply(world.wallMillis() + 3);
+
+        assertThat(pastLies.explain(new Evidence.ConflictingVotes(first, liars)))
+                .isTrue();
+        assertThat(pastLies.explain(new Evidence.ConflictingVotes(liars, first)))
+                .isTrue();
+        assertThat(pastLies.explain(new Evidence.ConflictingVotes(first, owners)))
+                .isFalse();
     }
 
     @Test
