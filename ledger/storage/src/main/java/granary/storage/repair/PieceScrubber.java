@@ -14,6 +14,7 @@ import granary.storage.store.StorageTable;
 import granary.storage.store.StoredPiece;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rereads every piece in the database slowly and checks it against its batch's Merkle root, to find corruption while the other
@@ -36,7 +37,10 @@ public final class PieceScrubber {
 
     private sealed interface Slice {}
 
-    private record GoOn(Bytes from) implements Slice {}
+    /** Where the pieces and the index ended when the pass began. Under load both grow faster than they are read. */
+    private record Ends(Bytes pieces, Bytes index) {}
+
+    private record GoOn(Bytes from, Ends ends) implements Slice {}
 
     private record EndOfPass(boolean foundAbsence) implements Slice {}
 
@@ -58,51 +62,72 @@ public final class PieceScrubber {
     /** Resumes where the last incarnation stopped, or a node that restarts often would never reach its newer pieces. */
     public void start() {
         byte[] stored = disk.get(StorageTable.SCRUBBED.first());
-        scrubAfter(SLICE_MILLIS, stored == null ? startOfPass() : stored);
+        scrubAfter(SLICE_MILLIS, stored == null ? startOfPass() : stored, null);
     }
 
     private byte[] startOfPass() {
         return StorageTable.PIECES.key(out -> out.i64(pieceStore.followed().timeMillis()));
     }
 
-    private void scrubAfter(long delayMillis, byte[] from) {
-        host.clock().after(delayMillis, () -> host.workers().runInBackground(() -> checkSlice(from), this::onChecked));
+    private void scrubAfter(long delayMillis, byte[] from, @Nullable Ends ends) {
+        host.clock()
+                .after(
+                        delayMillis,
+                        () -> host.workers()
+                                .runInBackground(
+                                        () -> checkSlice(from, ends == null ? presentEnds() : ends), this::onChecked));
     }
 
     private void onChecked(Slice slice) {
         if (slice instanceof EndOfPass(boolean foundAbsence) && foundAbsence) {
             absent.run();
         }
-        byte[] next = slice instanceof GoOn(Bytes from) ? from.array() : startOfPass();
+        byte[] next = slice instanceof GoOn more ? more.from().array() : startOfPass();
         long restMillis = REST_LIFETIMES * identity.epoch().timing().batchLifetimeMillis();
         if (slice instanceof EndOfPass) {
             host.monitor().count("scrub_passes", 1);
         }
         disk.write(
                 new Writes().put(StorageTable.SCRUBBED.first(), next),
-                () -> scrubAfter(slice instanceof EndOfPass ? restMillis : SLICE_MILLIS, next));
+                () -> scrubAfter(
+                        slice instanceof EndOfPass ? restMillis : SLICE_MILLIS,
+                        next,
+                        slice instanceof GoOn more ? more.ends() : null));
     }
 
     /** Runs as a task. */
-    private Slice checkSlice(byte[] from) {
+    private Ends presentEnds() {
+        return new Ends(endOf(StorageTable.PIECES), endOf(StorageTable.INDEX));
+    }
+
+    private Bytes endOf(StorageTable table) {
+        Disk.Entry last = disk.last(table.first(), table.end());
+        return Bytes.wrap(last == null ? table.first() : last.nextKey());
+    }
+
+    /** Runs as a task. */
+    private Slice checkSlice(byte[] from, Ends ends) {
         byte[] next = from;
         int bytes = 0;
         while (bytes < SLICE_BYTES && Arrays.compareUnsigned(next, StorageTable.PIECES.end()) < 0) {
-            List<Disk.Entry> page = disk.scan(next, StorageTable.PIECES.end(), PAGE);
+            List<Disk.Entry> page = Arrays.compareUnsigned(next, ends.pieces().array()) < 0
+                    ? disk.scan(next, ends.pieces().array(), PAGE)
+                    : List.of();
             for (Disk.Entry entry : page) {
                 bytes += check(StorageTable.decodeKey(entry.key(), BatchKey::read), entry.value());
             }
             next = page.isEmpty() ? PieceIndex.firstKey() : page.getLast().nextKey();
         }
         while (bytes < SLICE_BYTES) {
-            PieceIndex.Found found = PieceIndex.read(disk, next);
+            PieceIndex.Found found =
+                    Arrays.compareUnsigned(next, ends.index().array()) < 0 ? PieceIndex.read(disk, next) : null;
             if (!(found instanceof PieceIndex.Listed listed)) {
                 return new EndOfPass(found != null);
             }
             bytes += listed.stored() == null ? MIN_COST_BYTES : check(listed.batch(), listed.stored());
             next = listed.next().array();
         }
-        return new GoOn(Bytes.wrap(next));
+        return new GoOn(Bytes.wrap(next), ends);
     }
 
     /** Returns what the piece counts towards a slice. */
