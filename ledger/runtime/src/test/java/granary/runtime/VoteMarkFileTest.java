@@ -160,6 +160,17 @@ class VoteMarkFileTest {
         assertThat(originOf(moved.voteMarkFile(ORDERER))).exists();
     }
 
+    /** B2245. */
+    @Test
+    void theMachineRemembersThatADeletedMarkWasInUse() throws IOException {
+        assertThat(open(mark()).wasInUse()).isFalse();
+        mark().write(STAMP);
+
+        Files.delete(file());
+
+        assertThat(open(mark()).wasInUse()).isTrue();
+    }
+
     @Test
     void originalIsOldOnceItsCopyHasVoted() throws IOException {
         mark().write(STAMP);

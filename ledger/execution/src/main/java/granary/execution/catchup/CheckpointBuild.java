@@ -36,6 +36,7 @@ final class CheckpointBuild {
     private Clock.Timer stall = Clock.Timer.NONE;
     private boolean awaitsPart;
     private boolean abandoned;
+    private boolean lackedRoom;
 
     /** The callback says whether the file has been published. */
     CheckpointBuild(
@@ -55,6 +56,10 @@ final class CheckpointBuild {
 
     boolean isAbandoned() {
         return abandoned;
+    }
+
+    boolean lackedRoom() {
+        return lackedRoom;
     }
 
     void start() {
@@ -88,7 +93,8 @@ final class CheckpointBuild {
         stall.cancel();
         walk.advance(part);
         host.workers().runInBackground(() -> append(part), hadRoom -> {
-            abandoned |= !hadRoom;
+            lackedRoom = !hadRoom;
+            abandoned |= lackedRoom;
             host.clock().after(part.bytes().length() * 1000L / BYTES_PER_SECOND, this::askForPart);
         });
     }

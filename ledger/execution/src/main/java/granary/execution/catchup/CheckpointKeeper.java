@@ -62,6 +62,9 @@ public final class CheckpointKeeper {
     /** The checkpoints whose blocks this node will not run again, and that it has yet to get or to find unobtainable. */
     private final NavigableSet<Long> missed = new TreeSet<>();
 
+    /** The damaged checkpoints whose repair has stalled once. The peers are then asked whether they have them. */
+    private final Set<Long> stalled = new TreeSet<>();
+
     private Epoch epoch;
     private @Nullable CheckpointBuild writing;
     private @Nullable CheckpointBuild fetching;
@@ -72,6 +75,9 @@ public final class CheckpointKeeper {
 
     private int failures;
     private long restUntilMillis;
+
+    /** After a write that failed, the disk needs time to gain room, and the peers to finish their own. */
+    private long retryFromMillis;
 
     CheckpointKeeper(Epoch epoch, Host host, Disk disk, DamagedFiles damaged, ChunkFetcher fetcher) {
         this.epoch = epoch;
@@ -123,6 +129,10 @@ public final class CheckpointKeeper {
                     published -> {
                         writing = null;
                         server.releaseOwn();
+                        if (!published && !filed.contains(height)) {
+                            missed.add(height);
+                            retryFromMillis = host.clock().steadyMillis() + REST_MILLIS;
+                        }
                         onEnded(height, published, "checkpoint_files.written");
                     });
             writing.start();
@@ -138,7 +148,7 @@ public final class CheckpointKeeper {
 
     /** Looks for the next checkpoint to fetch, at or below the ledger's height. */
     public void search(long ledgerHeight) {
-        if (writing != null || fetching != null || surveying) {
+        if (writing != null || fetching != null || surveying || host.clock().steadyMillis() < retryFromMillis) {
             return;
         }
         var urgent = new TreeSet<>(missed);
@@ -257,7 +267,7 @@ public final class CheckpointKeeper {
                     }
                 },
                 refused);
-        if (filed.contains(height)) {
+        if (filed.contains(height) && !stalled.contains(height)) {
             readOlder(
                     height,
                     0,
@@ -270,6 +280,7 @@ public final class CheckpointKeeper {
 
     private void onUnobtainable(long height) {
         unobtainable.add(height);
+        stalled.remove(height);
         missed.remove(height);
     }
 
@@ -282,10 +293,16 @@ public final class CheckpointKeeper {
                 fetcher.takeUnlessReset(own -> own.ifPresentOrElse(
                         done, () -> fetcher.fetch(new ChunkQuery.FilePart(height, number), wanted.check(), done))));
         fetching = new CheckpointBuild(host, disk.files(), epoch, head, source, published -> {
+            boolean lackedRoom = fetching != null && fetching.lackedRoom();
             fetching = null;
             failures += published ? 0 : 1;
-            if (!published && filed.contains(height)) {
-                // No peer has vouched for this one, and none has supplied its damaged part.
+            if (lackedRoom) {
+                // The peers may have been writing theirs when they were first asked.
+                unobtainable.remove(height);
+                missed.add(height);
+                retryFromMillis = host.clock().steadyMillis() + REST_MILLIS;
+            } else if (!published && filed.contains(height) && !stalled.add(height)) {
+                // The peers answer, and none has supplied the damaged part.
                 onUnobtainable(height);
             }
             fetcher.reset();
@@ -315,6 +332,7 @@ public final class CheckpointKeeper {
         if (published) {
             filed.add(height);
             triedRepairs.remove(height);
+            stalled.remove(height);
             missed.remove(height);
             unobtainable.remove(height);
             disk.write(

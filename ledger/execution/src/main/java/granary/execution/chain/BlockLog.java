@@ -91,7 +91,7 @@ final class BlockLog implements ServedChain {
         if (checkpoint.height() == 0) {
             return LogState.beginningAt(checkpoint, neverEchoed ? Standing.INTACT : Standing.LOST);
         }
-        boolean upgraded = neverEchoed || disk.voteMark().found() == null;
+        boolean upgraded = neverEchoed || !disk.voteMark().wasInUse();
         return LogState.beginningAt(checkpoint, upgraded ? Standing.UPGRADED : Standing.LOST);
     }
 

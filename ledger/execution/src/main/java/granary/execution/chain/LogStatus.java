@@ -60,13 +60,12 @@ public final class LogStatus {
                     "its next block is dated in the future, so its clock or the orderers' is wrong");
         }
         Optional<String> lack = describeLack();
-        boolean faulty = log.standing() != Standing.UPGRADED && lack.isPresent();
         String detail = Stream.of(
                         forks.forkHeight() > 0 ? describeFork() : "", describeWait(), ledger.detail(), lack.orElse(""))
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining("; "));
         return new NodeStatus(
-                faulty && ledger.state() == State.READY ? State.REFILLING : ledger.state(), height, detail);
+                lack.isPresent() && ledger.state() == State.READY ? State.REFILLING : ledger.state(), height, detail);
     }
 
     /** Whether the log was lost or restored, and is not yet intact again. */
@@ -113,8 +112,11 @@ public final class LogStatus {
         if (missing > 0) {
             return Optional.of("its block log lacks " + missing + " older blocks");
         }
-        return synced.map(LogState::standing).orElse(log.standing()) == Standing.LOST
-                ? Optional.of("its block log was lost or restored, and its peers have yet to confirm the new one")
-                : Optional.empty();
+        return switch (synced.map(LogState::standing).orElse(log.standing())) {
+            case LOST ->
+                Optional.of("its block log was lost or restored, and its peers have yet to confirm the new one");
+            case UPGRADED -> Optional.of("its peers have yet to confirm its new block log");
+            case INTACT -> Optional.empty();
+        };
     }
 }

@@ -186,7 +186,7 @@ class BlockLogTest {
     }
 
     @Test
-    void disksWithoutALogGoOnFromTheirCheckpointsAndAreReadyWhileTheyFetchTheOlderChain() {
+    void disksWithoutALogGoOnFromTheirCheckpointsAndSaveWhileTheyFetchTheOlderChain() {
         layer.setLoad(2);
         world.runFor(5000);
         for (SimNode executor : executors) {
@@ -203,10 +203,11 @@ class BlockLogTest {
         layer.order(transfer);
 
         client.receiptFrom(layer.executor(12), transfer);
-        layer.awaitReady();
+        executors.forEach(executor -> layer.awaitState(executor, NodeStatus.State.REFILLING));
         assertThat(node.status().detail()).contains("its block log lacks");
         noHistory.lift();
         world.runFor(20_000);
+        assertThat(executors).allMatch(SimNode::isReady);
         assertThat(executors).allMatch(executor -> executor.status().detail().isEmpty() && hasIntactLog(executor));
     }
 
@@ -223,6 +224,19 @@ class BlockLogTest {
         world.runFor(5000);
 
         assertThat(node.status().state()).isEqualTo(NodeStatus.State.REFILLING);
+    }
+
+    /** B2245. The manual has the operator empty the mark of a restored machine. */
+    @Test
+    void aCopyFromBeforeTheUpgradeWithAnEmptiedMarkIsNotReadyWithoutItsLog() {
+        world.runFor(5000);
+        node.crash();
+        removeLogAndMark(node);
+        world.links().drop(envelope -> envelope.carries(Ancestors.class));
+
+        node.start();
+
+        assertThat(world.reaches(node::isReady, 5000)).isFalse();
     }
 
     @Test

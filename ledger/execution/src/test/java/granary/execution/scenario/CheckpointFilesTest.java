@@ -142,6 +142,50 @@ class CheckpointFilesTest {
         assertThat(written).hasSize(2);
     }
 
+    /** B2244. */
+    @Test
+    void anExecutorThatCouldNotWriteOrRepairOneIsNotReadyUntilItHasIt() {
+        SimFiles files = node.disk().files();
+        files.setRoom(0);
+        aged.world.runUntil(() -> node.height() > PERIOD + 10);
+
+        for (int fetched = 1; fetched <= 2; fetched++) {
+            assertThat(aged.world.reaches(node::isReady, 5000))
+                    .as("before fetch %d", fetched)
+                    .isFalse();
+            files.setRoom(Long.MAX_VALUE);
+            aged.world.runUntil(node::isReady);
+            Name name = aged.awaitFile("checkpoints");
+            assertThat(contents(node, name)).isEqualTo(contents(layer.executor(1), name));
+
+            files.setRoom(0);
+            files.rot(name, contents(node, name).bytes().length() / 2);
+            node.restart();
+        }
+    }
+
+    /** B2244. */
+    @Test
+    void silentPeersDoNotShowThatADamagedOneCannotBeRepaired() {
+        // The keys fill the frame that has the head, so only the results are damaged.
+        aged.world.runUntil(() -> layer.chain.tip().height() == PERIOD - 5);
+        aged.payers.use(BUSY, 400);
+        Name name = aged.awaitFile("checkpoints");
+        layer.setLoad(0);
+        aged.world.runFor(20_000);
+        node.disk().files().rot(name, -400);
+        SimNetwork.Rule silence = aged.world
+                .links()
+                .drop(envelope -> envelope.message() instanceof ChunkRequest(long _, ChunkQuery.FilePart _));
+
+        node.restart();
+
+        assertThat(aged.world.reaches(node::isReady, 40_000)).isFalse();
+        silence.lift();
+        aged.world.runUntil(node::isReady);
+        assertThat(contents(node, name)).isEqualTo(contents(layer.executor(1), name));
+    }
+
     private void loseEverywhere(long... heights) {
         for (SimNode executor : layer.executors()) {
             LongStream.of(heights).forEach(height -> executor.disk().files().remove(new Name("results", height - 1)));

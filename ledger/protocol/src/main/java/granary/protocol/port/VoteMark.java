@@ -34,6 +34,11 @@ public interface VoteMark {
     @Nullable
     Stamp found();
 
+    /** Whether anything showed, when this machine started, that the node has had a mark. */
+    default boolean wasInUse() {
+        return found() != null;
+    }
+
     /**
      * Calls back once the stamp will survive a loss of power. A crash before then leaves either stamp, the old or the
      * new. Only one write may be under way at a time.

@@ -195,6 +195,7 @@ public final class VoteMarkFile {
     private final class Opened implements VoteMark {
         private final @Nullable Stamp found;
         private final Workers workers;
+        private final boolean wasInUse = Files.exists(path) || memory.lastRecalled() > 0;
 
         Opened(@Nullable Stamp found, Workers workers) {
             this.found = found;
@@ -204,6 +205,11 @@ public final class VoteMarkFile {
         @Override
         public @Nullable Stamp found() {
             return found;
+        }
+
+        @Override
+        public boolean wasInUse() {
+            return wasInUse;
         }
 
         @Override
