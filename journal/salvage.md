@@ -16,7 +16,7 @@ so the node still counts its disk as lost: an orderer takes its fence, and a hol
 - A piece goes back under its own key, where following the chain, packing and serving already look. It must match its root, and be this seat's.
 - A block may be of a branch that was given up. It waits under its height and digest until the block above a gap names it. Leftovers go when their volume is filed.
 - Salvaged blocks need not be served. Every node fills downwards, so the one whose hole is lowest can supply the others, who then pass it and supply it.
-- The folder is `unsalvaged-0` until it is empty. Each file moves to `damaged-*` once it has been read, and only those folders are deleted for room. So the disk needs room for one file.
+- The folder is `unsalvaged-0` until it is empty. Each file moves to `damaged-*` once it has been read, and only those folders are deleted for room. So the disk needs room for one file, and for [those with a flaw](bugs/B2241-a-salvaged-copy-went-unreplaced.md).
 - A `damaged-*` folder without the file `SALVAGED` is an earlier release's, and is salvaged into the present database.
 
 | Option | Why not |
@@ -43,6 +43,6 @@ In a second run all four orderers had one bad sector each, at different heights.
 - The node is halted while it salvages. For a year of unconverted history that would be hours.
 - What shares a checksum with the bad sector is lost to this node: one or two large values, 4 KiB of a table, or the rest of a 32 KiB block of a log and of the write that crosses its end.
   Behind a damaged index or footer, a table is read from its start up to any second damage, and its finalizations are lost.
-- A sector that [cannot be read](bugs/B2066-a-sector-that-cannot-be-read.md) is waited for, and then counts as zeros.
+- A sector that [cannot be read](bugs/B2066-a-sector-that-cannot-be-read.md) is waited for, and then counts as zeros. If it can be read at a later start, it is salvaged then.
 - Evidence is not salvaged. Other nodes that saw the misbehaviour keep theirs.
 - If more than f orderers are damaged together, their blocks survive, but none can take a fence, and the members must [recover](../docs/recovery.md).

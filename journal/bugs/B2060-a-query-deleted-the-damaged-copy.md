@@ -15,7 +15,7 @@ On a disk with 7 GiB free, an orderer and an executor each deleted `damaged-firs
 - `hasRoomFor` changes nothing. It counts the room of salvaged copies, and only a write that needs that room deletes one, if that frees enough.
 - Nothing is deleted before it has been [salvaged](../salvage.md). A `damaged-*` folder of an earlier release is salvaged at the next start.
 
-Asking the peers what they can replace before deleting was rejected. The new database already has all that could be read, and a node on a full disk could not start to ask.
+A file that could not be read whole [stays longer](B2241-a-salvaged-copy-went-unreplaced.md).
 
 ## Cost
 
@@ -24,3 +24,4 @@ A copy that an earlier release left costs one salvage, during which the node is 
 ## Tests
 
 `HistoryFolderTest.aSalvagedDatabaseIsKeptUntilAWriteNeedsItsRoom` replaces a test that demanded the deletion by a query. `DatabaseSalvageTest.whatAnEarlierReleaseSetAsideIsSalvagedOnce`.
+Both failed when the fix was undone for a trial.

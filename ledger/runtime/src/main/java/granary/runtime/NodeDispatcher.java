@@ -1,5 +1,6 @@
 package granary.runtime;
 
+import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -108,6 +109,16 @@ final class NodeDispatcher implements LinkListener {
             peerPoll.heard(self, status().state());
         }
         return peerPoll.take();
+    }
+
+    /** Whether more peers of this layer say that they are ready than may be faulty. A halted node can ask too. */
+    CompletableFuture<Boolean> peersCanReplaceHistory() {
+        Committee layer = links.roster().directory().epoch().committee(self.layer());
+        return pollPeers()
+                .thenApply(states -> layer.nodes().stream()
+                                .filter(node -> !node.equals(self) && states.get(node) == NodeStatus.State.READY)
+                                .count()
+                        > layer.faults());
     }
 
     void begin(Incarnation incarnation, Disk disk, Function<Host, NodeMachine> factory) {

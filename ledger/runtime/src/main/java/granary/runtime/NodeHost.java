@@ -6,6 +6,7 @@ import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.DiskMembership;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;
@@ -21,6 +22,7 @@ import granary.runtime.disk.DatabaseSalvage;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.GroupCommitDisk;
 import granary.runtime.disk.HistoryFolder;
+import granary.runtime.disk.UnreplacedFiles;
 import granary.runtime.link.ConnectionHook;
 import granary.runtime.link.Transport;
 import granary.runtime.metrics.OperatorHttpServer;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -161,6 +164,7 @@ public final class NodeHost implements AutoCloseable {
             host.checkDiskHeaderWithoutWriting();
             host.dispatcher.links().listen(identity.self(), address);
             host.beginIncarnation();
+            host.later(RETRY_MILLIS, () -> host.review(new UnreplacedFiles(folder)));
             return host;
         } catch (IOException e) {
             host.close();
@@ -261,6 +265,16 @@ public final class NodeHost implements AutoCloseable {
         } catch (DiskFailedException | DiskDamagedException e) {
             onMachineFailed(e);
         }
+    }
+
+    private void review(UnreplacedFiles files) {
+        files.review(
+                disk != null && dispatcher.lastStatus().state() == NodeStatus.State.READY,
+                () -> CompletableFuture.completedFuture(dispatcher)
+                        .thenComposeAsync(NodeDispatcher::peersCanReplaceHistory, loop)
+                        .completeOnTimeout(false, 2 * RETRY_MILLIS, TimeUnit.MILLISECONDS)
+                        .join());
+        later(RETRY_MILLIS, () -> review(files));
     }
 
     private GroupCommitDisk openDisk(Incarnation user) {

@@ -209,6 +209,10 @@ public final class DataFolder implements AutoCloseable {
      * sector although the disk takes writes, and a {@link DiskFailedException} while one merely cannot be read.
      */
     public void requireReadableAfter(String failure) {
+        requireReadableAfter(failure, badSectors);
+    }
+
+    void requireReadableAfter(String failure, BadSectors sectors) {
         Path folder = pinned().path();
         if (isEmpty()) {
             return;
@@ -219,7 +223,7 @@ public final class DataFolder implements AutoCloseable {
                 String name = String.valueOf(file.getFileName());
                 // Only RocksDB reads the tables and blob files, which are many, and its errors name them.
                 boolean isSuspect = failure.contains(name) || !(name.endsWith(".sst") || name.endsWith(".blob"));
-                if (isSuspect && Files.isRegularFile(file) && badSectors.areIn(file)) {
+                if (isSuspect && Files.isRegularFile(file) && sectors.areIn(file)) {
                     Folders.sync(Files.write(folder.resolve(WRITE_TEST), new byte[1]));
                     Files.delete(folder.resolve(WRITE_TEST));
                     throw new DiskDamagedException("a sector of " + name + " stays unreadable");
@@ -251,7 +255,7 @@ public final class DataFolder implements AutoCloseable {
     DatabaseSalvage salvage(SalvageRule rule, BadSectors sectors) {
         Path folder = pinned().path();
         try {
-            DamagedCopies.resumeThoseNeverSalvaged(folder);
+            DamagedCopies.resumeThoseNeverSalvaged(folder, sectors);
             List<Path> waiting = DamagedCopies.unsalvaged(folder);
             return waiting.isEmpty()
                     ? null
@@ -310,7 +314,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private PinnedFolder pinned() {
+    PinnedFolder pinned() {
         if (locked == null || !locked.folder().isInPlace()) {
             throw away();
         }

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -81,22 +80,9 @@ public final class DatabaseSalvage implements AutoCloseable {
         Path file = files.element();
         try {
             var _ = DamagedCopies.deleteUntilFree(dataFolder, 2 * Files.size(file) + SPARE_BYTES);
-            Consumer<Disk.Entry> sound = row -> keep(rule.keep(row));
-            Consumer<Disk.Entry> unchecked = row -> keep(rule.keepUnchecked(row));
-            if (isBlobFile(file)) {
-                SoundRows.inBlobFile(readable(file), () -> recordStartsIn(file), sound, unchecked);
-            } else if (isTableFile(file)) {
-                Path table = readable(file);
-                if (!TableRows.read(table, ranges, sound, _ -> {})) {
-                    write(false);
-                    UnindexedRows.inTable(table, unchecked);
-                }
-            } else if (file.toString().endsWith(".log")) {
-                SoundRows.inLog(readable(file), sound);
-            }
+            DamagedCopies.Remainder remainder = copyRowsOf(file);
             write(true);
-            Path salvaged = Files.createDirectories(dataFolder.resolve(DamagedCopies.PARTIAL));
-            Files.move(file, salvaged.resolve(damaged.relativize(file)), StandardCopyOption.ATOMIC_MOVE);
+            DamagedCopies.addToPartial(dataFolder, file, remainder);
             files.remove();
         } catch (IOException | UncheckedIOException e) {
             throw new DiskFailedException("cannot salvage " + damaged.relativize(file) + ": " + e, e);
@@ -118,6 +104,31 @@ public final class DatabaseSalvage implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private DamagedCopies.Remainder copyRowsOf(Path file) throws IOException {
+        if (!isBlobFile(file) && !isTableFile(file) && !file.toString().endsWith(".log")) {
+            return DamagedCopies.Remainder.NONE;
+        }
+        Consumer<Disk.Entry> sound = row -> keep(rule.keep(row));
+        Consumer<Disk.Entry> unchecked = row -> keep(rule.keepUnchecked(row));
+        Path readable = readable(file);
+        boolean isSound;
+        if (isBlobFile(file)) {
+            isSound = SoundRows.inBlobFile(readable, () -> recordStartsIn(file), sound, unchecked);
+        } else if (isTableFile(file)) {
+            isSound = TableRows.read(readable, ranges, sound, _ -> {});
+            if (!isSound) {
+                write(false);
+                UnindexedRows.inTable(readable, unchecked);
+            }
+        } else {
+            isSound = SoundRows.inLog(readable, sound);
+        }
+        if (!readable.equals(file)) {
+            return DamagedCopies.Remainder.UNREAD;
+        }
+        return isSound ? DamagedCopies.Remainder.NONE : DamagedCopies.Remainder.DAMAGED;
     }
 
     /** A row that is already there is skipped, or each attempt on a full disk would leave less room for the next. */

@@ -48,19 +48,22 @@ final class LogRecords {
         }
     }
 
-    /** Passes on each write of a log. After a torn record it passes on the start of that write, and goes on with the next block. */
-    static void forEachWrite(Path log, Consumer<ByteBuffer> each) throws IOException {
+    /** Passes on each write of a log. After a torn record it passes on the start of that write, and goes on with the next block.
+     * It returns whether none was torn. */
+    static boolean forEachWrite(Path log, Consumer<ByteBuffer> each) throws IOException {
         var write = new ByteArrayOutputStream();
         Runnable endWrite = () -> {
             each.accept(ByteBuffer.wrap(write.toByteArray()));
             write.reset();
         };
         boolean hasStart = false;
+        boolean isSound = true;
         try (InputStream in = Files.newInputStream(log)) {
             for (byte[] block = in.readNBytes(BLOCK_BYTES); block.length > 0; block = in.readNBytes(BLOCK_BYTES)) {
                 for (int start = 0; start != TORN && start + HEADER_BYTES <= block.length; ) {
                     int kind = block[start + KIND_AT];
                     int end = endOfRecord(block, start, block.length);
+                    isSound &= end != TORN;
                     hasStart = end != TORN && (hasStart || OPENING_KINDS.contains(kind));
                     if (hasStart) {
                         write.write(block, start + HEADER_BYTES, end - start - HEADER_BYTES);
@@ -74,6 +77,7 @@ final class LogRecords {
             }
         }
         endWrite.run();
+        return isSound;
     }
 
     /** Whether this stretch of a log, which begins where a write ended, holds whole writes and nothing else. */

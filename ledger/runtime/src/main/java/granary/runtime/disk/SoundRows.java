@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /**
  * Reads every row whose checksum holds from a log or a blob file of RocksDB. RocksDB's Java interface reads those only through
- * a database that opens, and {@link TableRows} does the same for table files.
+ * a database that opens, and {@link TableRows} does the same for table files. Each method returns whether it met no damage.
  */
 final class SoundRows {
     private static final int BLOB_FILE_HEADER_BYTES = 30;
@@ -38,8 +38,8 @@ final class SoundRows {
     private SoundRows() {}
 
     /** Reads what was put into the default column family. Of a write with a damaged part, it reads the rows before that. */
-    static void inLog(Path log, Consumer<Disk.Entry> each) throws IOException {
-        LogRecords.forEachWrite(log, write -> {
+    static boolean inLog(Path log, Consumer<Disk.Entry> each) throws IOException {
+        return LogRecords.forEachWrite(log, write -> {
             try {
                 for (write.get(new byte[WRITE_HEADER_BYTES]); write.hasRemaining(); ) {
                     int kind = write.get();
@@ -63,7 +63,7 @@ final class SoundRows {
      *     finds any that a member has put inside a transaction
      * @param searched takes the rows that only such a search finds
      */
-    static void inBlobFile(
+    static boolean inBlobFile(
             Path path, Supplier<NavigableSet<Long>> starts, Consumer<Disk.Entry> each, Consumer<Disk.Entry> searched)
             throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ);
@@ -71,6 +71,7 @@ final class SoundRows {
             long end = channel.size();
             var file = channel.map(FileChannel.MapMode.READ_ONLY, 0, end, arena);
             NavigableSet<Long> known = null;
+            boolean isSound = true;
             var header = new byte[BLOB_HEADER_BYTES];
             ByteBuffer fields = ByteBuffer.wrap(header).order(ByteOrder.LITTLE_ENDIAN);
             // The footer is as long as a header.
@@ -95,9 +96,12 @@ final class SoundRows {
                             .accept(new Disk.Entry(
                                     Bytes.wrap(Arrays.copyOf(row, (int) keyBytes)),
                                     Bytes.wrap(Arrays.copyOfRange(row, (int) keyBytes, row.length))));
+                } else {
+                    isSound = false;
                 }
                 at += isTrueRecord ? BLOB_HEADER_BYTES + length : 1;
             }
+            return isSound && known == null;
         }
     }
 

@@ -10,6 +10,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.port.Disk;
+import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
 import granary.protocol.salvage.SalvageRule;
@@ -170,6 +171,9 @@ class DatabaseSalvageTest {
         nowNanos.set(BadSectors.PATIENCE.toNanos());
 
         assertThat(pieces.size() - salvageCopy().size()).isBetween(3, 2 + 26 + 62);
+
+        sectors = new BadSectors();
+        assertThat(salvageCopy().size()).as("once the sector can be read again").isEqualTo(pieces.size());
     }
 
     /** Every key below the first block, however far, leads to that block. */
@@ -211,6 +215,97 @@ class DatabaseSalvageTest {
         assertThat(salvageCopy().size())
                 .as("the log's 500, and all of 50 blobs but one")
                 .isEqualTo(549);
+    }
+
+    /** B2241. No peer may have the pieces that the salvage could not read. */
+    @ParameterizedTest
+    @ValueSource(strings = {".blob", ".sst", ".log"})
+    void aFileThatWasNotSalvagedWholeOutlastsAFullDisk(String kind) throws IOException {
+        var _ = copyDatabase();
+        Path file = damageFileOfCopy(kind);
+        byte[] damaged = Files.readAllBytes(file);
+        var _ = salvageCopy();
+
+        var _ = DamagedCopies.deleteUntilFree(dir.resolve("copy"), Long.MAX_VALUE);
+
+        assertThat(dir.resolve("copy/damaged-first").resolve(file.getFileName()))
+                .hasBinaryContent(damaged);
+        assertThat(filesOf("copy/damaged-first"))
+                .filteredOn(left -> left.toFile().length() > 0)
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "true, false, false, false",
+        "false, true, true, false",
+        "false, true, false, true",
+        "false, false, true, true"
+    })
+    void suchAFileMayGoOnceTheNodeIsIntactOrHasNoRoomAndIntactPeers(
+            boolean isIntact, boolean isCramped, boolean peersAreIntact, boolean stays) throws IOException {
+        var _ = copyDatabase();
+        var _ = damageFileOfCopy(".blob");
+        var _ = salvageCopy();
+
+        try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
+            new UnreplacedFiles(folder, isCramped ? Long.MAX_VALUE : 0).review(isIntact, () -> peersAreIntact);
+            var _ = DamagedCopies.deleteUntilFree(folder.path(), Long.MAX_VALUE);
+        }
+
+        assertThat(Files.exists(dir.resolve("copy/damaged-first"))).isEqualTo(stays);
+    }
+
+    /** B2066. */
+    @Test
+    void aFailureIsDamageOnceItsFileHasStayedUnreadable() throws IOException {
+        Path table = tableOfCopy();
+        long size = Files.size(table);
+        var nowNanos = new AtomicLong();
+        sectors = new BadSectors(
+                (file, into, at) -> {
+                    if (file.size() == size) {
+                        throw new IOException("Input/output error");
+                    }
+                    return file.read(into, at);
+                },
+                nowNanos::get);
+
+        try (DataFolder folder = DataFolder.hold(dir.resolve("copy"), Layer.STORAGE)) {
+            assertThatThrownBy(() -> folder.requireReadableAfter("pread " + table, sectors))
+                    .isInstanceOf(DiskFailedException.class);
+            nowNanos.set(BadSectors.PATIENCE.toNanos());
+            assertThatThrownBy(() -> folder.requireReadableAfter("pread " + table, sectors))
+                    .isInstanceOf(DiskDamagedException.class);
+        }
+    }
+
+    /** B2241. */
+    @Test
+    void aFileThatWasNotSalvagedWholeOutlastsLaterDamage() throws IOException {
+        var _ = copyDatabase();
+        var damaged = new HashSet<Bytes>();
+        for (int time = 0; time < 4; time++) {
+            damaged.add(Bytes.wrap(Files.readAllBytes(damageFileOfCopy(".blob"))));
+            var _ = salvageCopy();
+        }
+
+        try (Stream<Path> files = Files.walk(dir.resolve("copy"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                damaged.remove(Bytes.wrap(Files.readAllBytes(file)));
+            }
+        }
+        assertThat(damaged.size()).isZero();
+    }
+
+    private Path damageFileOfCopy(String kind) throws IOException {
+        Path file = filesOf("copy/db").stream()
+                .filter(each -> each.toString().endsWith(kind))
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[bytes.length / 2] ^= 1;
+        return Files.write(file, bytes);
     }
 
     private Path tableOfCopy() throws IOException {
