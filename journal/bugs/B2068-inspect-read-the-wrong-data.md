@@ -15,7 +15,7 @@ It guessed the paths of the data and the mark, and had its own check of files, w
 It takes both paths from `node.toml`, and names the database that it read. It checks files with the code of the node's own `StartCheck`, with their heads and labels. An unfinished salvage counts as damage.
 It no longer advises deleting a damaged database, which would now throw away what the node can salvage.
 
-The label of an executor's attestations needs its key, which `inspect` does not read. The node checks that one when it starts, and nothing depends on those files.
+The label of an executor's attestations [came later](B2243-inspect-passed-foreign-attestations.md).
 
 ## Tests
 

@@ -13,7 +13,7 @@ Every failed read counted as damage at once, and a repair keeps only the rows th
 ## Fix
 
 That of [B2061](B2061-an-unopenable-file-was-replaced.md): a file of rows is unavailable, and is not replaced, until the same chunk has failed for 30 s.
-Reads that fail for longer, while the database goes on working, cannot be told from bad sectors. Those still cost the attestations in them.
+Reads that fail for longer, while the database goes on working, cannot be told from bad sectors. Such a file is [set aside](B2240-a-long-failure-erased-attestations.md).
 
 ## Cost
 

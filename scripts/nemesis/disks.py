@@ -12,6 +12,8 @@ LOG_HEADER_BYTES = 7
 PAGE_BYTES = 4096
 # A store reads these only when it needs them, so damage there may lie unseen for a long time.
 LAZILY_READ = (".sst", ".blob")
+# The files of such a kind are damaged ones that the node has replaced.
+SET_ASIDE = "-aside"
 
 
 def copy_data(source, target):
@@ -30,7 +32,8 @@ def files_under(folder):
 
 def closed_files(data: Path) -> dict[str, list[Path]]:
     """The files of closed history, by their kind and in the order of their numbers."""
-    return {kind.name: sorted((file for file in kind.glob("*/*") if file.name.isdigit()), key=lambda file: int(file.name)) for kind in sorted(data.glob("files/[a-z]*"))}
+    kinds = [kind for kind in sorted(data.glob("files/[a-z]*")) if not kind.name.endswith(SET_ASIDE)]
+    return {kind.name: sorted((file for file in kind.glob("*/*") if file.name.isdigit()), key=lambda file: int(file.name)) for kind in kinds}
 
 
 def flip_bit(file: Path, dice: Random) -> None:
@@ -46,7 +49,7 @@ def fingerprint(folder):
 
 def damage(folder: Path, dice: Random) -> tuple[Path | None, str]:
     """Deletes, cuts or alters one file, most often near its end, where the newest writes are. Gives the file and the story."""
-    files = [file for file in files_under(folder) if file.stat().st_size and not file.name.startswith("LOG")]
+    files = [file for file in files_under(folder) if file.stat().st_size and not file.name.startswith("LOG") and not file.parents[1].name.endswith(SET_ASIDE)]
     if not files:
         return None, "nothing"
     kinds = {}

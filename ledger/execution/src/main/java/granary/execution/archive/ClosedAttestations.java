@@ -2,6 +2,7 @@ package granary.execution.archive;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.crypto.PublicKey;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.rows.ClosedRows;
 import granary.protocol.rows.RowCheck;
@@ -10,15 +11,20 @@ import java.util.List;
 
 /**
  * This node's own attestations of closed volumes. No peer has them and nothing depends on them, so the repair of a file keeps
- * those that are sound, and the node then has none at the other heights, as for blocks that it did not run.
+ * those that are sound, and the node then has none at the other heights, as for blocks that it did not run. The
+ * damaged file is set aside, in case it can be read later.
  */
 public record ClosedAttestations(VolumeLayout layout, Archive archive) implements ClosedRows {
+    public static final String KIND = "attestations";
+
+    public static Hash labelOf(Hash network, PublicKey signer) {
+        return HashDomain.LEAF.hash(out -> out.put(network).put(signer));
+    }
+
     public static VolumeLayout layout(NodeIdentity identity) {
-        Hash label = HashDomain.LEAF.hash(
-                out -> out.put(identity.epoch().network()).put(identity.signer().publicKey()));
         return new VolumeLayout(
-                "attestations",
-                label,
+                KIND,
+                labelOf(identity.epoch().network(), identity.signer().publicKey()),
                 List.of(ArchiveTable.ATTESTATION.tag()),
                 identity.genesis().volumes(),
                 true);
@@ -37,6 +43,11 @@ public record ClosedAttestations(VolumeLayout layout, Archive archive) implement
     @Override
     public RowCheck check(long volume) {
         return RowCheck.NONE;
+    }
+
+    @Override
+    public boolean isLastCopy() {
+        return true;
     }
 
     @Override

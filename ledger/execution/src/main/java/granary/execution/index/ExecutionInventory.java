@@ -1,6 +1,7 @@
 package granary.execution.index;
 
 import granary.execution.archive.ArchiveInventory;
+import granary.execution.archive.ClosedAttestations;
 import granary.execution.archive.ClosedIds;
 import granary.execution.archive.ClosedKeyLogs;
 import granary.execution.archive.ClosedResults;
@@ -9,6 +10,8 @@ import granary.execution.chain.LogTable;
 import granary.execution.checkpoint.CheckpointFile;
 import granary.execution.index.store.IndexTable;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.membership.DiskMembership;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.DiskInventory;
@@ -18,6 +21,7 @@ import granary.protocol.rows.FileInventory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Summarizes what a stopped executor's disk holds, in its archive, its index and its block log, for an operator to inspect. */
@@ -44,8 +48,8 @@ public final class ExecutionInventory {
         return new DiskInventory(archive.height(), archive.timeMillis(), items, tables);
     }
 
-    /** Reads every listed file, and describes the flawed ones. The attestations' label needs the node's key, and is not checked. */
-    public static List<String> flawedFiles(Disk disk) {
+    /** Reads every listed file, and describes the flawed ones. Without genesis, the label of a founder's attestations may be unknown. */
+    public static List<String> flawedFiles(Disk disk, Optional<Genesis> genesis) {
         Hash network = DiskHeader.ownerOf(disk).orElseThrow().network();
         var labels = new TreeMap<String, Hash>();
         List.of(ClosedResults.KIND, ClosedKeyLogs.KIND, ClosedEntries.KIND, CheckpointFile.KIND)
@@ -53,6 +57,8 @@ public final class ExecutionInventory {
         labels.put(
                 ClosedChain.KIND, ClosedChain.labelOf(network, LogTable.BLOCKS.key()[0]));
         ArchiveInventory.labelOfIds(disk, network).ifPresent(label -> labels.put(ClosedIds.KIND, label));
+        DiskMembership.ownerOf(disk, genesis)
+                .ifPresent(key -> labels.put(ClosedAttestations.KIND, ClosedAttestations.labelOf(network, key)));
         return FileInventory.flawedFiles(disk, labels);
     }
 }

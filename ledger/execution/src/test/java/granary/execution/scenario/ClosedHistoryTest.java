@@ -433,6 +433,43 @@ class ClosedHistoryTest {
         }
     }
 
+    /** B2240. The reads fail for so long that they count as damage, and no peer has the attestations. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, -1})
+    void attestationsComeBackOnceTheirFileCanBeReadAgain(long offset) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        Name file = aged.awaitFile("attestations");
+        SimFiles files = aged.node.disk().files();
+        SimFiles.Contents before = files.durable().get(file);
+        files.rot(file, offset);
+        aged.awaitMetric(aged.node, "history.files_repaired", 1);
+        aged.world.runFor(15_000);
+        aged.node.restart();
+
+        files.mend();
+        aged.world.runFor(40_000);
+
+        assertThat(files.durable().get(file)).isEqualTo(before);
+        assertThat(files.durable().values()).containsOnlyOnce(before);
+    }
+
+    /** B2242. Without room for files, closed history stays in the database, as it does after the upgrade from 0.2.0. */
+    @Test
+    void anExecutorReadsItsUnconvertedHistoryBeforeItSaysThatItIsReady() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.node.disk().files().setRoom(0);
+        aged.world.runFor(30_000);
+        aged.node.crash();
+        aged.node.disk().rot(aged.earlyKey(RESULTS));
+
+        aged.node.start();
+
+        assertThat(aged.world.reaches(aged.node::isReady, 5000)).isFalse();
+        aged.node.disk().files().setRoom(Long.MAX_VALUE);
+        aged.assertHoldsEverything(aged.node);
+        assertThat(aged.node.monitor().metric("disk_losses")).isZero();
+    }
+
     private static SimNetwork.Rule withholdBatchesOf(AgedLayer aged, long height) {
         Disk log = new TieredDisk(aged.node.disk().inspect()).with(ClosedLog.layout(aged.world.genesis()));
         List<Hash> batches = LayoutReader.decode(log.get(LogTable.BLOCKS.key(height)), Block::read).batches().stream()

@@ -2,12 +2,14 @@ package granary.protocol.membership;
 
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * What a node's disk says of epochs: whose key wrote it, and the handovers that led to its last epoch. So no node takes over the
@@ -30,6 +32,16 @@ public final class DiskMembership {
             throw new IllegalStateException("this data folder belongs to another key of " + node.self()
                     + ". A node with a new key starts with an empty folder");
         }
+    }
+
+    /** Returns the key that wrote the disk. Only genesis may know a founder's. */
+    public static Optional<PublicKey> ownerOf(Disk disk, Optional<Genesis> genesis) {
+        return Optional.ofNullable(disk.get(OWNER_KEY))
+                .map(stored -> UnreadableDataException.decodeStored(stored, PublicKey::read))
+                .or(() -> DiskHeader.ownerOf(disk)
+                        .flatMap(owner -> genesis.filter(
+                                        given -> given.network().equals(owner.network()))
+                                .map(given -> given.terms().seat(owner.node()).key())));
     }
 
     /** Returns the write that gives a disk to a key which is not in genesis. */

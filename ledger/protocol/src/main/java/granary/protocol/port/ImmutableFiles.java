@@ -16,10 +16,27 @@ import org.jspecify.annotations.Nullable;
 public interface ImmutableFiles {
     /** Names a file. The kind is a word in lower case, which names a series of them. */
     record Name(String kind, long number) implements Comparable<Name> {
+        /** How many copies of one file can be set aside. */
+        public static final int COPIES = 1000;
+
+        private static final String ASIDE = "-aside";
+
         public Name {
             if (number < 0 || kind.isEmpty() || !kind.chars().allMatch(c -> (c >= 'a' && c <= 'z') || c == '-')) {
                 throw new IllegalArgumentException("no file can be called " + kind + " " + number);
             }
+        }
+
+        /** Names a copy of this file that was set aside. */
+        public Name aside(int copy) {
+            return new Name(kind + ASIDE, number * COPIES + copy);
+        }
+
+        /** Returns the name under which the file was written. */
+        public Name original() {
+            return kind.endsWith(ASIDE)
+                    ? new Name(kind.substring(0, kind.length() - ASIDE.length()), number / COPIES)
+                    : this;
         }
 
         @Override
@@ -71,11 +88,6 @@ public interface ImmutableFiles {
             return true;
         }
 
-        /** When the file was last written, moved or restored, by the wall clock, if that is known. */
-        default long changedMillis() {
-            return Long.MIN_VALUE;
-        }
-
         @Override
         void close();
     }
@@ -105,6 +117,9 @@ public interface ImmutableFiles {
     Reader open(Name name);
 
     Draft create(Name name);
+
+    /** Gives the file the name of that {@linkplain Name#aside copy}, under which it can still be read, so that replacing it does not destroy it. */
+    void setAside(Name name, int copy);
 
     /** A crash may bring the file back. */
     void delete(Name name);

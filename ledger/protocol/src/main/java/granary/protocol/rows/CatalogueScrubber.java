@@ -9,6 +9,7 @@ import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
 import granary.protocol.volume.StartCheck;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +84,7 @@ final class CatalogueScrubber {
         this.disk = disk;
         this.damaged = damaged;
         this.layouts = layouts;
-        startCheck = new StartCheck(disk, PLACE_KEY);
+        startCheck = new StartCheck(disk.files());
     }
 
     void start() {
@@ -103,7 +104,7 @@ final class CatalogueScrubber {
                 host.monitor().count("file_scrub_passes", 1);
             }
             if (findings.endedPass || !place.equals(before)) {
-                disk.write(startCheck.ranAt(host.clock().wallMillis()).put(PLACE_KEY, place.encode()), () -> {});
+                disk.write(new Writes().put(PLACE_KEY, place.encode()), () -> {});
             }
             host.clock().after(fileCount < 0 ? 0 : SLICE_MILLIS, this::scrub);
         });
@@ -122,7 +123,9 @@ final class CatalogueScrubber {
     private void checkMore(List<Name> lost) {
         List<Name> names = FileCatalogue.FILED.after(disk, lastListed, NAMES_PER_SLICE);
         for (Name name : names) {
-            startCheck.flawOf(name, file -> isOwn(name, file)).ifPresent(_ -> lost.add(name));
+            startCheck
+                    .flawOf(name, StartCheck.Depth.WHOLE, file -> isOwn(name, file))
+                    .ifPresent(_ -> lost.add(name));
             lastListed = name;
             listed++;
             if (startCheck.endsSlice()) {

@@ -32,6 +32,7 @@ public final class ClosedHistory {
     private final DatabaseCheck databaseCheck;
     private final DamagedFiles damaged;
     private final List<FilingQueue> queues;
+    private final List<SetAsideRows> setAside;
     private boolean filedInRound;
     private boolean filedInLastRound;
     private boolean hasBacklog;
@@ -47,6 +48,10 @@ public final class ClosedHistory {
         queues = kinds.stream()
                 .map(kind -> new FilingQueue(host, disk, kind, damaged))
                 .toList();
+        setAside = kinds.stream()
+                .filter(ClosedRows::isLastCopy)
+                .map(kind -> new SetAsideRows(host, disk.database(), kind.layout()))
+                .toList();
     }
 
     public void start() {
@@ -58,6 +63,7 @@ public final class ClosedHistory {
                         kinds.stream().map(ClosedRows::layout).toList())
                 .start();
         databaseCheck.start();
+        setAside.forEach(SetAsideRows::readSoon);
         new DatabaseScrubber(host, disk).start();
         host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
         host.clock().after(IDLE_MILLIS, () -> takeTurn(0));
@@ -180,6 +186,9 @@ public final class ClosedHistory {
                 .forEach(table ->
                         writes.deleteRange(layout.firstKey(table, number), layout.firstKey(table, number + 1)));
         filedInRound = true;
+        if (job.leavesRowsBehind()) {
+            setAside.forEach(SetAsideRows::readSoon);
+        }
         host.monitor().count("history.files_filed", 1);
         disk.write(writes.append(job.check().onFiled()), () -> {
             layout.tables()

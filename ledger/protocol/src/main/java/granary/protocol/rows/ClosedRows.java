@@ -42,6 +42,11 @@ public interface ClosedRows {
         return true;
     }
 
+    /** Whether nobody else has the rows, so that a damaged file must outlast its repair. */
+    default boolean isLastCopy() {
+        return false;
+    }
+
     /** The file whose rows the layer is fetching, which may have outlived a lost database. */
     default OptionalLong wantedFile() {
         return OptionalLong.empty();

@@ -57,6 +57,7 @@ final class FilingJob {
     private Runnable step;
     private boolean adopting;
     private boolean olderIsDamaged;
+    private boolean leavesRowsBehind;
     private RowCheck check = RowCheck.NONE;
     private Writes recomputed = new Writes();
     private long sliceBytes;
@@ -92,6 +93,11 @@ final class FilingJob {
 
     Optional<Ending> ending() {
         return Optional.ofNullable(ending);
+    }
+
+    /** Whether the file that is replaced may have rows that are nowhere else. */
+    boolean leavesRowsBehind() {
+        return leavesRowsBehind;
     }
 
     /** Says what was {@link Ending#WRONG}. */
@@ -169,6 +175,7 @@ final class FilingJob {
                 olderIsDamaged = true;
                 throw new LostRowsException(name);
             }
+            leavesRowsBehind |= !frame.isSound() && listed && kind.isLastCopy();
             return frame;
         };
         ImmutableFiles.Draft target = disk.files().create(name);
@@ -191,6 +198,9 @@ final class FilingJob {
             if (!metered(copy, () -> copy.readBackMore(synced))) {
                 runCheck(kind.check(name.number()), synced, () -> {
                     if (areAllAvailable()) {
+                        if (leavesRowsBehind) {
+                            SetAsideRows.keep(disk.files(), name);
+                        }
                         target.publish();
                         end(Ending.FILED);
                     } else {

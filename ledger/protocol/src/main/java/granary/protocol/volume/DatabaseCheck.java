@@ -4,18 +4,15 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * Reads the database at a start, before the node says that it is ready. It waits a while before it lets the host hear of damage.
+ * Reads the whole database at a start, before the node says that it is ready. It waits a while before it lets the host hear of damage.
  * Nodes often start together, and too many orderers that gave up their votes at once would halt the ledger.
  */
 public final class DatabaseCheck {
-    /** How much a start reads of each table. A few grow with history, and the scrubbers read the rest of those. */
-    private static final long TABLE_BYTES = 256 << 20;
-
     /** What one task reads. */
     private static final long SLICE_BYTES = 4 << 20;
 
@@ -33,27 +30,30 @@ public final class DatabaseCheck {
 
     private static final int LAST_TABLE = 0xfe;
 
-    private record Place(Bytes key, long tableBytes) {
+    private record Place(Bytes key) {
         int table() {
             return Byte.toUnsignedInt(key.array()[0]);
         }
     }
 
+    /** Damage at the next place may be of a kind that is repaired there. */
+    private record Slice(Place next, boolean metDamage, boolean isRepairable) {}
+
     private final Host host;
     private final Disk database;
-    private final UnaryOperator<byte[]> firstToRead;
+    private final UnaryOperator<byte[]> firstOpenKey;
     private int triesLeft = -1;
     private boolean hasPassed;
 
     /** The function runs in a task, and returns its key, or a higher one of that table if damage below it is repaired in place. */
-    public DatabaseCheck(Host host, Disk database, UnaryOperator<byte[]> firstToRead) {
+    public DatabaseCheck(Host host, Disk database, UnaryOperator<byte[]> firstOpenKey) {
         this.host = host;
         this.database = database;
-        this.firstToRead = firstToRead;
+        this.firstOpenKey = firstOpenKey;
     }
 
     public void start() {
-        checkFrom(new Place(Bytes.wrap(new byte[1]), 0));
+        checkFrom(new Place(Bytes.wrap(new byte[1])));
     }
 
     public boolean hasPassed() {
@@ -64,40 +64,43 @@ public final class DatabaseCheck {
         hasPassed = place.table() > LAST_TABLE;
         if (!hasPassed) {
             boolean isLastTry = triesLeft == 0;
-            host.workers()
-                    .runInBackground(
-                            () -> readSlice(place, isLastTry),
-                            next -> next.ifPresentOrElse(this::checkFrom, () -> retry(place)));
+            host.workers().runInBackground(() -> readSlice(place, isLastTry), this::onRead);
         }
     }
 
-    private void retry(Place place) {
-        triesLeft = triesLeft < 0 ? host.random().nextInt(MOST_TRIES / 2, MOST_TRIES) : triesLeft - 1;
-        host.clock().after(RETRY_MILLIS, () -> checkFrom(place));
+    private void onRead(Slice slice) {
+        if (!slice.metDamage()) {
+            checkFrom(slice.next());
+            return;
+        }
+        if (!slice.isRepairable()) {
+            triesLeft = triesLeft < 0 ? host.random().nextInt(MOST_TRIES / 2, MOST_TRIES) : triesLeft - 1;
+        }
+        host.clock().after(RETRY_MILLIS, () -> checkFrom(slice.next()));
     }
 
-    /** Runs as a task, and returns nothing if it meets damage. */
-    private Optional<Place> readSlice(Place from, boolean isLastTry) {
+    /** Runs as a task. */
+    private Slice readSlice(Place from, boolean isLastTry) {
         Place place = from;
-        try {
-            for (long spent = 0; spent < SLICE_BYTES && place.table() <= LAST_TABLE; ) {
-                byte[] until = {(byte) (place.table() + 1)};
-                List<Disk.Entry> rows =
-                        database.scan(firstToRead.apply(place.key().array()), until, ROWS_PER_SCAN);
-                long bytes = rows.stream()
+        for (long spent = 0; spent < SLICE_BYTES && place.table() <= LAST_TABLE; ) {
+            byte[] key = place.key().array();
+            byte[] open = firstOpenKey.apply(key);
+            boolean isRepairable = Arrays.compareUnsigned(key, open) < 0;
+            byte[] until = isRepairable ? open : new byte[] {(byte) (place.table() + 1)};
+            try {
+                List<Disk.Entry> rows = database.scan(key, until, ROWS_PER_SCAN);
+                spent += rows.stream()
                         .mapToLong(row -> ROW_COST_BYTES + row.value().length())
                         .sum();
-                spent += bytes;
-                place = rows.size() < ROWS_PER_SCAN || place.tableBytes() >= TABLE_BYTES
-                        ? new Place(Bytes.wrap(until), 0)
-                        : new Place(Bytes.wrap(rows.getLast().nextKey()), place.tableBytes() + bytes);
+                place = new Place(Bytes.wrap(
+                        rows.size() < ROWS_PER_SCAN ? until : rows.getLast().nextKey()));
+            } catch (DiskDamagedException e) {
+                if (isLastTry && !isRepairable) {
+                    throw e;
+                }
+                return new Slice(place, true, isRepairable);
             }
-            return Optional.of(place);
-        } catch (DiskDamagedException e) {
-            if (isLastTry) {
-                throw e;
-            }
-            return Optional.empty();
         }
+        return new Slice(place, false, false);
     }
 }

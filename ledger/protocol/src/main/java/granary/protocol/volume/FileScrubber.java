@@ -7,6 +7,8 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.UnreadableDataException;
+import granary.protocol.port.Writes;
+import granary.protocol.volume.StartCheck.Depth;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -95,6 +97,7 @@ public final class FileScrubber {
     private Cursor cursor = Cursor.START;
     private long nextToList;
     private boolean listedAll;
+    private boolean readAll;
     private int restingSlices;
 
     /**
@@ -115,16 +118,21 @@ public final class FileScrubber {
         this.kind = kind;
         this.owner = owner;
         files = disk.files();
-        startCheck = new StartCheck(disk, cursorKey);
+        startCheck = new StartCheck(files);
     }
 
     public void start() {
         byte[] stored = disk.get(cursorKey);
         cursor = stored == null ? Cursor.START : UnreadableDataException.decodeStored(stored, Cursor::read);
-        checkFrom(0);
+        checkFrom(0, Depth.END);
     }
 
-    /** Whether every file that fails the check at the start has been reported. */
+    /** Whether every byte has been read since the start, and every flaw reported. */
+    public boolean hasReadAll() {
+        return readAll;
+    }
+
+    /** Whether every file that was missing at the start, or whose end is flawed, has been reported. */
     public boolean hasListedAll() {
         return listedAll;
     }
@@ -134,28 +142,33 @@ public final class FileScrubber {
         replacedDuringSlice.add(number);
     }
 
-    private void checkFrom(long first) {
+    private void checkFrom(long first, Depth depth) {
         long expected = owner.count();
-        if (first >= expected) {
+        if (first >= expected && depth == Depth.END) {
             listedAll = true;
+            checkFrom(0, Depth.WHOLE);
+            return;
+        }
+        if (first >= expected) {
+            readAll = true;
             host.clock().after(SLICE_MILLIS, this::scrubSlice);
             return;
         }
         replacedDuringSlice.clear();
-        host.workers().runInBackground(() -> checkSlice(first, expected), findings -> {
+        host.workers().runInBackground(() -> checkSlice(first, expected, depth), findings -> {
             report(findings);
-            checkFrom(findings.next().number());
+            checkFrom(findings.next().number(), depth);
         });
     }
 
     /** Runs as a task. */
-    private Findings checkSlice(long first, long expected) {
+    private Findings checkSlice(long first, long expected, Depth depth) {
         var found = new TreeMap<Long, FileFlaw>();
         long next = first;
         do {
             long number = next++;
             startCheck
-                    .flawOf(new ImmutableFiles.Name(kind, number), file -> owner.isRight(number, file))
+                    .flawOf(new ImmutableFiles.Name(kind, number), depth, file -> owner.isRight(number, file))
                     .ifPresent(flaw -> found.put(number, flaw));
         } while (!startCheck.endsSlice() && next < expected);
         return new Findings(new Cursor(next, 0), found);
@@ -203,7 +216,7 @@ public final class FileScrubber {
             cursor = Cursor.START;
             restingSlices = REST_SLICES;
         }
-        disk.write(startCheck.ranAt(host.clock().wallMillis()).put(cursorKey, cursor.encode()), () -> {});
+        disk.write(new Writes().put(cursorKey, cursor.encode()), () -> {});
     }
 
     /** Runs as a task. */

@@ -52,7 +52,7 @@ final class ChunkedFile implements ImmutableFiles.Reader {
         tag = name == null ? OptionalInt.empty() : OptionalInt.of(tagOf(name));
         this.damaged = damaged;
         this.badSectors = badSectors;
-        // A restore can set the time of modification back, but not this one.
+        // This tells the sectors of a file from those of the one that it replaced.
         changedMillis = ((FileTime) Files.getAttribute(path, "unix:ctime")).toMillis();
         channel = FileChannel.open(path, StandardOpenOption.READ);
         storedBytes = channel.size();
@@ -105,11 +105,6 @@ final class ChunkedFile implements ImmutableFiles.Reader {
     @Override
     public boolean isAvailable() {
         return isAvailable;
-    }
-
-    @Override
-    public long changedMillis() {
-        return changedMillis;
     }
 
     @Override

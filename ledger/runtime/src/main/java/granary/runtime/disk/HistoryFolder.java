@@ -117,6 +117,17 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
     }
 
     @Override
+    public void setAside(Name name, int copy) {
+        holding(closing.writeLock(), () -> {
+            requireInPlace();
+            if (Files.exists(pathOf(name))) {
+                giveName(pathOf(name), name.aside(copy));
+            }
+            return name;
+        });
+    }
+
+    @Override
     public void delete(Name name) {
         whileOpen(() -> {
             requireInPlace();
@@ -183,10 +194,22 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
 
     private Reader read(Name name, Path path) throws IOException {
         return new ChunkedFile(
-                name,
+                name.original(),
                 path,
                 badSectors,
                 () -> log.warn("damage", () -> "the file of " + name + " is damaged; check the disk"));
+    }
+
+    private void giveName(Path file, Name name) throws IOException {
+        Path folder = folderOf(name);
+        if (!Files.isDirectory(folder)) {
+            syncedFolders.remove(folder);
+            Files.createDirectories(folder);
+        }
+        syncOnce(folder);
+        Files.move(file, pathOf(name), StandardCopyOption.ATOMIC_MOVE);
+        Folders.sync(folder);
+        requireInPlace();
     }
 
     private Path folderOf(Name name) {
@@ -283,6 +306,7 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
             return whileOpen(() -> {
                 writer.finish();
                 writer.close();
+                PageCache.drop(path);
                 synced = true;
                 return read(name, path);
             });
@@ -295,15 +319,7 @@ public final class HistoryFolder implements ImmutableFiles, AutoCloseable {
                 throw new IllegalStateException(name + " has not been synced");
             }
             holding(closing.writeLock(), () -> {
-                Path folder = folderOf(name);
-                if (!Files.isDirectory(folder)) {
-                    syncedFolders.remove(folder);
-                    Files.createDirectories(folder);
-                }
-                syncOnce(folder);
-                Files.move(path, pathOf(name), StandardCopyOption.ATOMIC_MOVE);
-                Folders.sync(folder);
-                requireInPlace();
+                giveName(path, name);
                 return drafts.remove(this);
             });
         }

@@ -2,12 +2,14 @@ package granary.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -196,6 +198,28 @@ class HistoryFolderTest {
                 assertThat(file.read(0, 1)).isNull();
                 assertThat(file.isAvailable()).isEqualTo(nanos >= BadSectors.PATIENCE.toNanos());
             }
+        }
+    }
+
+    /** B2246. Otherwise reading it back would check only the system's memory. */
+    @Test
+    void aSyncedDraftIsReadBackFromTheDevice() throws IOException {
+        publish(NAME, 1 << 20);
+        boolean wasCached = isCached(path());
+
+        var _ = new ProcessBuilder("dd", "if=" + path(), "iflag=nocache", "count=0")
+                .start()
+                .onExit()
+                .join();
+        assumeFalse(isCached(path()), "this file system keeps every file in memory");
+        assertThat(wasCached).isFalse();
+    }
+
+    private static boolean isCached(Path path) throws IOException {
+        try (var file = FileChannel.open(path);
+                var arena = Arena.ofConfined()) {
+            return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena)
+                    .isLoaded();
         }
     }
 

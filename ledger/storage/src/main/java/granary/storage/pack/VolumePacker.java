@@ -56,6 +56,7 @@ public final class VolumePacker {
     private int reopeningsAtBegin;
     private boolean started;
     private boolean hasListedFiles;
+    private boolean hasReadFiles;
     private boolean hasSweptAll;
     private boolean busy;
     private boolean hadWork;
@@ -97,6 +98,7 @@ public final class VolumePacker {
                         new ScrubbedPacks(packs, catalogue)))
                 .toList();
         hasListedFiles = catalogue.closed() == 0;
+        hasReadFiles = hasListedFiles;
     }
 
     /** Call this when the node starts, and whenever a volume may have closed. A ledger without one needs no timer. */
@@ -125,8 +127,7 @@ public final class VolumePacker {
 
     /** Whether the node has checked all its files since it started, and lacks no closed volume with a block up to this height. */
     public boolean isIntactThrough(long height) {
-        return hasListedFiles
-                && catalogue.lacking().ceiling(0) > parts.volumes().of(height);
+        return hasReadFiles && catalogue.lacking().ceiling(0) > parts.volumes().of(height);
     }
 
     /** Says for an operator what keeps the closed volumes from being intact and packed. It is empty if nothing does. */
@@ -137,6 +138,8 @@ public final class VolumePacker {
             words.add(progress.describe());
         } else if (!hasListedFiles) {
             words.add("looking for its packs");
+        } else if (!hasReadFiles) {
+            words.add("checking its packs");
         } else if (catalogue.unpacked().size() > 2
                 || (lastOutcome != PackWriter.Outcome.DONE
                         && !catalogue.unpacked().isEmpty())) {
@@ -168,6 +171,7 @@ public final class VolumePacker {
         }
         measure();
         hasListedFiles |= scrubbers.stream().allMatch(FileScrubber::hasListedAll);
+        hasReadFiles |= scrubbers.stream().allMatch(FileScrubber::hasReadAll);
         long nowMillis = host.clock().steadyMillis();
         NumberRanges waiting = catalogue.toBuild();
         if (!hadWork && !waiting.isEmpty()) {

@@ -82,8 +82,16 @@ public final class SimFiles {
         files.computeIfPresent(name, (_, contents) -> contents.withRotAt(offset));
     }
 
+    /** Makes all that has rotted readable again, as when a cable is mended. */
+    public void mend() {
+        files.replaceAll((_, contents) -> new Contents(contents.bytes(), Set.of()));
+    }
+
+    /** Files that the node has set aside do not count. */
     public boolean hasRot() {
-        return files.values().stream().anyMatch(contents -> !contents.rotten().isEmpty());
+        return files.entrySet().stream()
+                .anyMatch(file -> !file.getValue().rotten().isEmpty()
+                        && file.getKey().equals(file.getKey().original()));
     }
 
     /** Deletes the file behind the machine's back. */
@@ -173,6 +181,16 @@ public final class SimFiles {
         public Draft create(Name name) {
             take(Step.CREATE);
             return new PendingFile(name);
+        }
+
+        @Override
+        public void setAside(Name name, int copy) {
+            requireAlive();
+            Contents contents = files.get(name);
+            if (contents != null) {
+                files.put(name.aside(copy), contents);
+                delete(name);
+            }
         }
 
         @Override

@@ -61,25 +61,11 @@ class FileScrubberTest {
         assertThat(lost).containsExactly(9L);
     }
 
-    /** Ten years' files of the mean size must be read within 30 days, which is one in every 6.7 s. */
+    /** Ten years' files of the mean size must be read within 30 days, which is one in every 6.7 s. They come after the check at the start. */
     @Test
     void thePaceGrowsWithTheNumberOfFiles() {
+        world.runUntil(() -> node.machine(Scrubbing.class).scrubber().hasReadAll());
         write(385_000, 30_000_000);
-        node.disk().files().rot(new Name(KIND, 9), -1);
-        node.restart();
-
-        world.runFor(67_000);
-
-        assertThat(lost).containsExactly(9L);
-    }
-
-    /** The check at a start finds damage at a file's end, so this comes after it. */
-    @Test
-    void damageAfterTheStartIsFoundAtThatPaceToo() {
-        write(385_000, 30_000_000);
-        node.restart();
-        world.allowWaitsOf(10_000);
-        world.runUntil(() -> node.machine(Scrubbing.class).scrubber().hasListedAll());
         node.disk().files().rot(new Name(KIND, 9), -1);
 
         world.runFor(67_000);
@@ -87,16 +73,14 @@ class FileScrubberTest {
         assertThat(lost).containsExactly(9L);
     }
 
+    /** B2242. */
     @Test
-    void aNodeThatRestartsOftenStillReachesWhatNoStartReads() {
+    void everyStartReadsEveryByte() {
         write(200, 3 << 20);
         node.disk().files().rot(new Name(KIND, 199), 1 << 20);
 
-        for (int start = 0; start < 7; start++) {
-            node.restart();
-            world.runFor(100_000);
-            node.disk().writeBack();
-        }
+        node.restart();
+        world.runUntil(() -> node.machine(Scrubbing.class).scrubber().hasReadAll());
 
         assertThat(lost).containsExactly(199L);
     }

@@ -2,7 +2,10 @@ package granary.cli.operate;
 
 import granary.execution.index.ExecutionInventory;
 import granary.ordering.OrderingInventory;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.evidence.store.EvidenceStore;
+import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Layer;
 import granary.protocol.mark.StampRange;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
@@ -109,7 +112,7 @@ final class DatabaseInspection {
     /** Returns the databases that the node has set aside as damaged, with their sizes in bytes. */
     Map<String, Long> setAside() {
         var sizes = new LinkedHashMap<String, Long>();
-        Stream.of("damaged-first", "damaged-latest")
+        Stream.of("damaged-first", "damaged-latest", "damaged-partial")
                 .map(database::resolveSibling)
                 .filter(aside -> aside.toFile().isDirectory() && !aside.equals(database))
                 .forEach(aside -> sizes.put(aside.toString(), bytesIn(aside)));
@@ -179,7 +182,19 @@ final class DatabaseInspection {
                 damagedFiles.addAll(StorageInventory.flawedFiles(disk));
                 StorageInventory.requireComplete(disk);
             }
-            case EXECUTION -> damagedFiles.addAll(ExecutionInventory.flawedFiles(disk));
+            case EXECUTION -> damagedFiles.addAll(ExecutionInventory.flawedFiles(disk, genesis()));
+        }
+    }
+
+    /** A backup has none, and can be inspected all the same. */
+    private Optional<Genesis> genesis() {
+        try {
+            return configured
+                    .map(NodeFiles::genesisFile)
+                    .filter(Files::isReadable)
+                    .map(GenesisFile::read);
+        } catch (MalformedException _) {
+            return Optional.empty();
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -415,6 +416,23 @@ class PacksTest {
         assertThat(node.isReady()).isFalse();
     }
 
+    /** B2242. The rows are nobody's, and only make their table large. */
+    @Test
+    void aHolderReadsAllOfALargeDatabaseBeforeItSaysThatItIsReady() {
+        node.crash();
+        var large = new byte[1 << 20];
+        byte[] key = {};
+        for (int row = 0; row < 300; row++) {
+            key = new LayoutWriter().u8(200).i32(row).toArray();
+            node.disk().tamper(new Writes().put(key, large));
+        }
+        node.disk().rot(key);
+
+        node.start();
+
+        assertThat(world.reaches(node::isReady, 20_000)).isFalse();
+    }
+
     /** B2068. */
     @Test
     void anInspectionNamesAnotherNodesFiles() {
@@ -422,7 +440,8 @@ class PacksTest {
         world.runFor(30_000);
         SimNode executor = ledger.execution().getLast();
         assertThat(StorageInventory.flawedFiles(node.disk().inspect())).isEmpty();
-        assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect())).isEmpty();
+        assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect(), Optional.of(world.genesis())))
+                .isEmpty();
         assertThat(OrderingInventory.flawedFiles(
                         ledger.ordering().getLast().disk().inspect()))
                 .isEmpty();
@@ -430,11 +449,13 @@ class PacksTest {
         copy(new Name(Packs.PACK, 1), ledger.storage().getFirst(), node);
         copy(new Name("ids", 0), ledger.execution().getFirst(), executor);
         copy(new Name("chain", 1), ledger.ordering().getFirst(), executor);
+        copy(new Name("attestations", 1), ledger.execution().getFirst(), executor);
 
         assertThat(StorageInventory.flawedFiles(node.disk().inspect()))
                 .containsExactly("file 1 of the packs is not this node's");
-        assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect()))
-                .containsExactly("chain 1 is not this node's", "ids 0 is not this node's");
+        assertThat(ExecutionInventory.flawedFiles(executor.disk().inspect(), Optional.of(world.genesis())))
+                .containsExactly(
+                        "attestations 1 is not this node's", "chain 1 is not this node's", "ids 0 is not this node's");
     }
 
     private static void copy(Name name, SimNode from, SimNode to) {

@@ -1,0 +1,101 @@
+package granary.protocol.rows;
+
+import granary.protocol.port.Clock;
+import granary.protocol.port.Disk;
+import granary.protocol.port.Host;
+import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.ImmutableFiles.Name;
+import granary.protocol.port.Writes;
+import java.util.List;
+
+/**
+ * Keeps the damaged files of a kind whose rows no peer has, and reads them again now and then. Rows that have become readable go back
+ * into the database, and are filed from there. A kept file is deleted only once its successor has every row of it.
+ */
+final class SetAsideRows {
+    /** How soon after a start or a repair the files that were set aside are read. The pause then doubles. */
+    private static final long LEAST_PAUSE_MILLIS = 10_000;
+
+    /** The longest such pause. A bad sector can hold up its disk for seconds. */
+    private static final long MOST_PAUSE_MILLIS = 86_400_000;
+
+    private final Host host;
+    private final Disk database;
+    private final RowLayout layout;
+    private Clock.Timer timer = Clock.Timer.NONE;
+    private long pauseMillis;
+    private boolean isReading;
+
+    SetAsideRows(Host host, Disk database, RowLayout layout) {
+        this.host = host;
+        this.database = database;
+        this.layout = layout;
+    }
+
+    /** Runs as a task. */
+    static void keep(ImmutableFiles files, Name name) {
+        Name first = name.aside(0);
+        List<Long> earlier = files.numbers(
+                first.kind(), first.number(), name.aside(Name.COPIES - 1).number());
+        files.setAside(name, earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - first.number()));
+    }
+
+    void readSoon() {
+        pauseMillis = LEAST_PAUSE_MILLIS;
+        if (!isReading) {
+            pause();
+        }
+    }
+
+    private void pause() {
+        isReading = false;
+        timer.cancel();
+        timer = host.clock().after(pauseMillis, () -> {
+            isReading = true;
+            pauseMillis = Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS);
+            String kind = layout.nameOf(0).aside(0).kind();
+            host.workers()
+                    .runInBackground(
+                            () -> database.files().numbers(kind, 0, Long.MAX_VALUE), numbers -> read(kind, numbers, 0));
+        });
+    }
+
+    private void read(String kind, List<Long> numbers, int index) {
+        if (index == numbers.size()) {
+            pause();
+            return;
+        }
+        host.workers()
+                .runInBackground(
+                        () -> rowsOnlyIn(new Name(kind, numbers.get(index))),
+                        rows -> database.write(rows, () -> read(kind, numbers, index + 1)));
+    }
+
+    /** Runs as a task. After the loss of the database no file of this kind is believed until it has been written again. */
+    private Writes rowsOnlyIn(Name aside) {
+        ImmutableFiles files = database.files();
+        var found = new Writes();
+        if (!FileCatalogue.FILED.has(database, aside.original())) {
+            return found;
+        }
+        boolean isSound = true;
+        try (RowFile kept = RowFile.of(files.open(aside), layout.label());
+                RowFile successor = RowFile.of(files.open(aside.original()), layout.label())) {
+            for (byte[] next = {}; next != null; ) {
+                RowFrame frame = kept.frameAt(next);
+                for (Disk.Entry row : frame.rows()) {
+                    byte[] key = row.key().array();
+                    if (successor.frameAt(key).get(key) == null) {
+                        found.put(key, row.value().array());
+                    }
+                }
+                isSound &= frame.isSound();
+                next = frame.until();
+            }
+        }
+        if (isSound && found.changes().isEmpty()) {
+            files.delete(aside);
+        }
+        return found;
+    }
+}
