@@ -366,6 +366,25 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
     }
 
+    /** B2266. */
+    @Test
+    void aDebtorWhoseIbanWasUnknownAtTheOpeningMayBeAnybody() {
+        String token = granary(network.dir(), ("gateway token create till --may sign --accounts " + payer).split(" "))
+                .get("token")
+                .stringValue();
+        String own = paying("mixed", payer, List.of(new Payment("A", payee, "1")));
+        String part = own.substring(own.indexOf("<PmtInf>"), own.indexOf("</CstmrCdtTrfInitn>"));
+        String others = part.replace("<Othr><Id>" + payer + "</Id></Othr>", "<IBAN>" + iban + "</IBAN>");
+        String file = own.replace(part, part + others).replace("<NbOfTxs>1<", "<NbOfTxs>2<");
+        assertThat(gateway.payFile("?wait=120", file).join().status()).isEqualTo(202);
+
+        try (var limited = new GatewayCaller(process.url().orElseThrow().toString(), token)) {
+            limited.getWithToken(FILES + "mixed").problem("not-granted");
+            limited.delete(FILES + "mixed").problem("not-granted");
+        }
+        gateway.delete(FILES + "mixed").ok();
+    }
+
     @Test
     void aFileThatPutsOffAPendingPaymentDoesNotSendIt() {
         var payment = List.of(new Payment("put-off", payee, "5"));

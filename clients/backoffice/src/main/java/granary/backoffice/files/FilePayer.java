@@ -4,6 +4,7 @@ import granary.backoffice.files.FileRecord.Declined;
 import granary.backoffice.files.FileStanding.Open;
 import granary.backoffice.files.FileStanding.Refused;
 import granary.backoffice.files.FileStanding.Unused;
+import granary.backoffice.iso20022.AccountName;
 import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentInitiation;
@@ -148,7 +149,7 @@ public record FilePayer(
                 attempt.view().find(message).map(FileStanding::takenBy).or(() -> twin);
         FileRecord record = declined.isPresent()
                 ? declined.get()
-                : FileRecord.Opened.of(file.transfers().size(), debtorsOf(file));
+                : FileRecord.Opened.of(file.transfers().size(), lacksADebtorOf(file) ? List.of() : debtorsOf(file));
         return attempt.note(
                 0,
                 log.names().content(file.digest()),
@@ -263,6 +264,14 @@ public record FilePayer(
             }
         }
         return Optional.empty();
+    }
+
+    /** An IBAN that this folder lacks may be any account's in another, or later. */
+    private boolean lacksADebtorOf(PaymentInitiation file) {
+        return file.transfers().stream()
+                .map(CreditTransfer::debtor)
+                .anyMatch(debtor -> debtor.scheme() == AccountName.Scheme.IBAN
+                        && ibans.numberOf(debtor).isEmpty());
     }
 
     private List<Long> debtorsOf(PaymentInitiation file) {

@@ -20,7 +20,7 @@ sealed interface FileRecord {
     /**
      * A file has taken its message id.
      *
-     * @param debtors its debtors, whose tokens may ask about it, or none if they are too many to list
+     * @param debtors its debtors, whose tokens may ask about it, or none if they are too many to list, or one is unknown
      */
     record Opened(int count, List<Long> debtors) implements FileRecord {
         private static final int MAX_DEBTORS = 11;
