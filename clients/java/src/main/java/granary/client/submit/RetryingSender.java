@@ -278,6 +278,11 @@ public final class RetryingSender implements Disperser.Owner {
     }
 
     @Override
+    public int processes() {
+        return share.processes();
+    }
+
+    @Override
     public boolean holdsBack(int underWay, long sinceLastCutMillis) {
         return LanePace.holdsBack(share.processes(), underWay, sinceLastCutMillis, timing);
     }

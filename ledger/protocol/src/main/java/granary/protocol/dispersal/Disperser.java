@@ -67,6 +67,11 @@ public final class Disperser {
             return 1;
         }
 
+        /** How many processes use the lane. */
+        default int processes() {
+            return 1;
+        }
+
         /** Whether batches are to leave only in every second period, full ones too, so that other nodes can rest between. */
         default boolean isAtHalfPace() {
             return false;
@@ -114,6 +119,7 @@ public final class Disperser {
     private final Owner owner;
     private final Deque<Runnable> leaving = new ArrayDeque<>();
     private final TransactionIntake intake;
+    private final ThinBatchPace thinPace;
     private final List<NodeId> holders;
     private final Map<Hash, Dispersal> dispersals = new LinkedHashMap<>();
     private boolean coding;
@@ -138,6 +144,7 @@ public final class Disperser {
         maxUnderWay = StorageMessage.maxUnderWay(epoch.capacity());
         nextCutMillis = clock.steadyMillis();
         nextOfferMillis = nextCutMillis;
+        thinPace = new ThinBatchPace(lane, epoch.capacity(), periodMillis, nextCutMillis);
         intake = new TransactionIntake(
                 verifier, host, owner, () -> nextCutMillis - clock.steadyMillis(), this::cutIfDue);
     }
@@ -210,6 +217,7 @@ public final class Disperser {
         boolean due = intake.hasFullBatch()
                 || (intake.hasChecked()
                         && clock.steadyMillis() >= nextCutMillis
+                        && !(intake.isThin() && thinPace.holdsBack(clock.steadyMillis()))
                         && !owner.holdsBack(dispersals.size(), clock.steadyMillis() - lastCutMillis));
         if (!due || coding || dispersals.size() >= maxUnderWay || !owner.mayCut()) {
             return;
@@ -258,6 +266,7 @@ public final class Disperser {
         long leavesMillis = halfPace ? nextCutMillis : lastCutMillis;
         nextCutMillis =
                 TickPhase.CUT.nextAfter(lastCutMillis + skippedMillis, (halfPace ? 2 : 1) * periodMillis, clock);
+        thinPace.onCut(intake.nextWeight(), owner.processes(), lastCutMillis);
         List<TransactionIntake.Checked> batch = intake.takeBatch();
         long cutMillis = nextCutTime();
         host.workers().run(() -> code(batch, cutMillis), cut -> {

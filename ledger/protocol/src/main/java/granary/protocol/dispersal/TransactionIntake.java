@@ -111,6 +111,17 @@ final class TransactionIntake {
         return checkedLength >= BatchHeader.MAX_LENGTH || checkedWork >= BatchHeader.MAX_WEIGHT;
     }
 
+    /** Whether the next batch would be charged for more than it holds. */
+    boolean isThin() {
+        return checkedWork < BatchHeader.MIN_WEIGHT
+                && checkedLength < BatchHeader.MIN_WEIGHT * BatchHeader.BYTES_PER_UNIT;
+    }
+
+    /** The most that the next batch would be charged. */
+    int nextWeight() {
+        return Math.min(BatchHeader.MAX_WEIGHT, BatchHeader.weightOf(checkedLength, checkedWork));
+    }
+
     /** Removes as many checked transactions as fit in a batch. */
     List<Checked> takeBatch() {
         var batch = new ArrayList<Checked>();

@@ -192,10 +192,6 @@ public record LoadPlan(
         return new LoadShape(rate, seconds, bursts, List.of());
     }
 
-    Capacity capacity() {
-        return Capacity.sharedEqually(Capacity.STANDARD_PER_SECOND, LoadRun.MEMBERS, dispersers, size.storage());
-    }
-
     int transactionBytes() {
         return weight * TRANSFER_BYTES;
     }

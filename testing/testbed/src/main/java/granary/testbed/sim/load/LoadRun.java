@@ -3,6 +3,7 @@ package granary.testbed.sim.load;
 import granary.execution.ExecutionTuning;
 import granary.execution.index.IndexMode;
 import granary.localnet.NetworkPlan;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
@@ -52,6 +53,7 @@ public final class LoadRun {
     private static final SimConditions CONDITIONS = new SimConditions(200, 0, 4_000, 0, 0, 0, 800);
 
     private final LoadPlan plan;
+    private final Capacity capacity;
     private final SimWorld world;
     private final SimAdversary adversary;
     private final WaitLog log = new WaitLog();
@@ -61,10 +63,16 @@ public final class LoadRun {
     private BooleanSupplier abandoned = () -> false;
 
     public LoadRun(LoadPlan plan) {
+        this(plan, Capacity.STANDARD_PER_SECOND);
+    }
+
+    LoadRun(LoadPlan plan, int capacityPerSecond) {
         this.plan = plan;
+        capacity = Capacity.sharedEqually(
+                capacityPerSecond, MEMBERS, plan.dispersers(), plan.size().storage());
         var meter = new WorkMeter(plan.costs(), plan.weight());
         var keys = new TestGenesis(
-                plan.size(), Timing.STANDARD, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), plan.capacity(), meter);
+                plan.size(), Timing.STANDARD, Collections.nCopies(ACCOUNTS, OPENING_BALANCE), capacity, meter);
         world = new SimWorld(plan.seed(), keys, plan.hardware(), meter);
         world.setConditions(CONDITIONS);
 
@@ -181,7 +189,7 @@ public final class LoadRun {
                 honest.offered() * plan.weight(),
                 honest.saved() * plan.weight(),
                 honest.waits(),
-                honest.lateWithin(plan.capacity(), plan.weight()),
+                honest.lateWithin(capacity, plan.weight()),
                 honest.worst(),
                 honest.timeline(world.elapsedMicros() - ZERO_AT_MILLIS * 1000, plan.weight()),
                 log.offered() * plan.transactionBytes(),

@@ -8,7 +8,6 @@ import granary.protocol.genesis.Timing;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,7 +16,6 @@ class SmallReservationTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2000, 112})
-    @KnownBug(value = "B2129", failsWith = "the charge for each second", controls = 1)
     void nineTransfersASecondInAnOwnLaneAreChargedWithinTheReservation(int perSecond) {
         Capacity capacity = Capacity.sharedEqually(perSecond, TestGenesis.MEMBERS, 0, 4);
         var ledger = new Simulation(1, new TestGenesis(NetworkSize.SMALL, Timing.STANDARD, capacity))

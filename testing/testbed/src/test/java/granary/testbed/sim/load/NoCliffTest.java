@@ -62,7 +62,7 @@ class NoCliffTest {
                 .withDrainSeconds(5);
     }
 
-    private static double worstP99Millis(LoadReport report, int fromSecond, int untilSecond) {
+    static double worstP99Millis(LoadReport report, int fromSecond, int untilSecond) {
         return report.timeline().subList(fromSecond, untilSecond).stream()
                 .mapToDouble(step -> step.latencies().p99Millis())
                 .max()
