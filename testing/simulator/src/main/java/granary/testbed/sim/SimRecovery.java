@@ -56,8 +56,12 @@ public final class SimRecovery {
 
     /** Takes every step, and returns the block that begins the next epoch. */
     public Block carryOut(boolean mayForce) {
-        return enact(gather(mayForce)
-                .orElseThrow(() -> new Violation("no recovery is possible: " + lack() + "\n" + world.describeNodes())));
+        return enact(demandPlan(mayForce));
+    }
+
+    public RecoveryPlan demandPlan(boolean mayForce) {
+        return gather(mayForce)
+                .orElseThrow(() -> new Violation("no recovery is possible: " + lack() + "\n" + world.describeNodes()));
     }
 
     public Stop stop() {

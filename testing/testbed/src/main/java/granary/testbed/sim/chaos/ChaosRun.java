@@ -54,6 +54,9 @@ public final class ChaosRun {
     /** Apart from the seeds that tests fix for other faults, three in five have short volumes, and faults in their files. */
     static final long FIRST_SEED_WITH_SHORT_VOLUMES = 301;
 
+    /** Above the seeds that tests fix for other faults, one in three of the runs with no fork storm ends in a {@link RestoreStorm}. */
+    static final long FIRST_SEED_WITH_RESTORE_STORMS = 2001;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -143,6 +146,9 @@ public final class ChaosRun {
             if (world.random().nextInt(3) == 0) {
                 revivals.forEach(Runnable::run);
                 new ForkStorm(chaos, savedHeight, this::saveOneMore).run();
+            } else if (seed >= FIRST_SEED_WITH_RESTORE_STORMS && world.random().nextInt(3) == 0) {
+                revivals.forEach(Runnable::run);
+                new RestoreStorm(chaos, this::saveOneMore).run();
             }
         } catch (Violation | RuntimeException e) {
             failure = e;

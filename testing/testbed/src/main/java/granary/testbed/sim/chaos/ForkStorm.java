@@ -1,5 +1,6 @@
 package granary.testbed.sim.chaos;
 
+import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.genesis.Layer;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
@@ -9,7 +10,6 @@ import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
-import granary.testbed.sim.Violation;
 import granary.testbed.sim.check.OneChain;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.List;
@@ -85,9 +85,7 @@ final class ForkStorm {
         Simulation ledger = chaos.ledger();
         SimAmendment replacement = replacingTheOrderers(ledger).begin();
         var recovery = new SimRecovery(world, 1, replacement.signed());
-        RecoveryPlan plan = recovery.gather(true)
-                .orElseThrow(() ->
-                        new Violation("no recovery is possible: " + recovery.lack() + "\n" + world.describeNodes()));
+        RecoveryPlan plan = recovery.demandPlan(true);
         chaos.count(plan.isForced() ? "recovery-forced" : "recovery");
         recovery.enact(plan);
         replacement.leavers().forEach(SimNode::crash);
@@ -102,6 +100,7 @@ final class ForkStorm {
         return world.verifier()
                         .charters()
                         .refusal(ofAllSeats.signed(), world.wallMillis())
+                        .filter(refusal -> refusal.reason() == AmendmentRefusal.Reason.UNSAFE_LAYER)
                         .isEmpty()
                 ? ofAllSeats
                 : ledger.replacing(world.epoch().ordering().seated());

@@ -38,6 +38,7 @@ import granary.testbed.sim.check.OneChain;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -91,6 +92,22 @@ public final class Simulation {
     public Simulation start() {
         world.nodes().forEach(SimNode::start);
         return this;
+    }
+
+    /** Takes a snapshot of every orderer's whole machine. The action puts them all back, which makes ordering fork. */
+    public Runnable snapshotOrdering() {
+        var snapshots = new LinkedHashMap<SimNode, SimNode.Snapshot>();
+        ordering().forEach(SimNode::crash);
+        ordering().forEach(orderer -> snapshots.put(orderer, orderer.snapshot()));
+        ordering().forEach(SimNode::start);
+        return () -> {
+            ordering().forEach(SimNode::crash);
+            world.runFor(1000);
+            snapshots.forEach((orderer, snapshot) -> {
+                orderer.markFaulty();
+                orderer.rollBack(snapshot);
+            });
+        };
     }
 
     public SimWorld world() {
