@@ -14,7 +14,7 @@ Executors compared only a rival's next block with their logs, and a lower branch
 - A gap that reaches a rival takes in up to a megabyte of blocks that cannot be ancestors, with any file that holds one. Dropping everything below the gap was rejected: it may be the last copy of true history.
 - Executors compare every tip that an orderer names with their logs, and keep both finalizations.
 
-An orderer can still serve a lost block that is both lower and older than the base, until its gap gets there. Followers reject that block, and blame the orderer.
+[B2231](B2231-a-given-up-block-was-served.md) covers a lost block that is both lower and older than the base.
 
 **Cost.** An executor may read one block for each orderer in a tick.
 

@@ -3,8 +3,12 @@ package granary.client;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.Rejected;
+import granary.protocol.verify.Verdict;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import granary.runtime.OperatorClient;
@@ -12,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Fetches and verifies one node's signed state roots, or the evidence that it keeps, page by page. A future fails with
@@ -37,33 +42,49 @@ public record NodeQueries(OperatorClient operator, Verifier verifier) {
     /** Fetches the executor's attestations between two heights, both included. */
     public CompletableFuture<List<Signed<Attestation>>> roots(
             NodeId executor, long fromHeight, long toHeight, Duration timeout) {
+        var roots = new ArrayList<Signed<Attestation>>();
+        return eachRoot(
+                        executor,
+                        fromHeight,
+                        toHeight,
+                        timeout,
+                        root -> roots.add(root.orThrow().value()))
+                .thenApply(_ -> roots);
+    }
+
+    /** Gives a verdict on each of those attestations as it comes, so that no later failure takes back what the executor has shown. */
+    public CompletableFuture<?> eachRoot(
+            NodeId executor,
+            long fromHeight,
+            long toHeight,
+            Duration timeout,
+            Consumer<Verdict<Signed<Attestation>>> judged) {
         return MultiStepCall.start(timeout, call -> {
-            var roots = new ArrayList<Signed<Attestation>>();
-            for (long next = fromHeight; next <= toHeight; ) {
-                List<Signed<Attestation>> page =
-                        operator.roots(executor, next, call.remaining()).join().attestations();
-                for (Signed<Attestation> root : page) {
+            long next = fromHeight;
+            for (long asked = next - 1; asked < next && next <= toHeight; ) {
+                asked = next;
+                for (Signed<Attestation> root :
+                        operator.roots(executor, asked, call.remaining()).join().attestations()) {
                     long height = root.statement().height();
-                    MalformedException.require(height >= next, "the roots are out of order");
-                    if (height > toHeight) {
-                        return roots;
+                    if (height < next || root.signer() != executor.index()) {
+                        judged.accept(new Rejected<>(Fault.UNEXPECTED_MESSAGE));
+                    } else if (height > toHeight) {
+                        return next;
+                    } else {
+                        Verifier newest = verifier();
+                        judged.accept(newest.at(newest.epoch().ofHeight(height).number())
+                                .execution()
+                                .attestation(root));
+                        next = height + 1;
                     }
-                    MalformedException.require(root.signer() == executor.index(), "a root is another executor's");
-                    Verifier newest = verifier();
-                    Verifier own = newest.at(newest.epoch().ofHeight(height).number());
-                    roots.add(own.execution().attestation(root).orThrow().value());
                 }
-                if (page.isEmpty()) {
-                    break;
-                }
-                next = page.getLast().statement().height() + 1;
             }
-            return roots;
+            return next;
         });
     }
 
-    /** Fetches the evidence that the node keeps against other nodes. */
-    public CompletableFuture<List<Verified<Evidence>>> evidence(NodeId node, Duration timeout) {
+    /** Fetches the evidence that the node keeps against other nodes. A leaver may be asked too. */
+    public CompletableFuture<List<Verified<Evidence>>> evidence(Peer node, Duration timeout) {
         return MultiStepCall.start(timeout, call -> {
             var items = new ArrayList<Verified<Evidence>>();
             while (items.size() < MAX_EVIDENCE_ITEMS) {

@@ -153,7 +153,7 @@ public final class OperatorClient implements AutoCloseable {
         return ask(executor, request -> new AdoptRequest(request, plan), Reported.class, timeout);
     }
 
-    public CompletableFuture<EvidenceItem> evidence(NodeId node, int index, Duration timeout) {
+    public CompletableFuture<EvidenceItem> evidence(Peer node, int index, Duration timeout) {
         return ask(node, request -> new EvidenceRequest(request, index), EvidenceItem.class, timeout);
     }
 

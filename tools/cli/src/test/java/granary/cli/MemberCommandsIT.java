@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -234,14 +235,9 @@ class MemberCommandsIT {
 
     @Test
     void auditNamesAnExecutorThatSignedAFalseRootAndItsEvidenceCanBeCheckedAnywhere() throws IOException {
-        NodeId liar = NodeId.execution(3);
-        network.stop(List.of(liar));
-        Signer key = Ed25519.SCHEME.signer(KeyFile.read(network.dataDir(liar).resolveSibling("key")));
-        var identity = new NodeIdentity(liar, key, new Verifier(network.genesis(), Ed25519.SCHEME));
         JsonNode audit;
         JsonNode evidence;
-        try (var _ =
-                NodeHost.start(identity, network.dataDir(liar), (host, _) -> new TwoRoots(identity, host), _ -> {})) {
+        try (var _ = lieAs(NodeId.execution(3), TwoRoots::new)) {
             audit = granary("audit --timeout 150").json(ExitCode.REFUSED);
             evidence = granary("evidence export " + dir.resolve("evidence"))
                     .json(ExitCode.DONE)
@@ -253,6 +249,54 @@ class MemberCommandsIT {
         String check =
                 "evidence check " + evidence.get(0).get("file").asString() + " --genesis " + network.genesisFile();
         assertThat(granary(check).json(ExitCode.DONE).get("kind").asString()).isEqualTo("conflicting-roots");
+    }
+
+    @Test
+    void aBadSignatureHidesNoFalseRootFromTheAudit() throws IOException {
+        transfer("--from 13 --to 14 --amount 1").json(ExitCode.DONE);
+
+        try (var _ = lieAs(NodeId.execution(3), OneBadSignature::new)) {
+            JsonNode audit = granary("audit --timeout 150").json(ExitCode.REFUSED);
+
+            assertThat(audit.findValues("different"))
+                    .extracting(JsonNode::asInt)
+                    .containsExactly(0, 0, 0, 1);
+        }
+    }
+
+    private NodeHost lieAs(NodeId liar, BiFunction<NodeIdentity, Host, NodeMachine> program) throws IOException {
+        network.stop(List.of(liar));
+        Signer key = Ed25519.SCHEME.signer(KeyFile.read(network.dataDir(liar).resolveSibling("key")));
+        var identity = new NodeIdentity(liar, key, new Verifier(network.genesis(), Ed25519.SCHEME));
+        return NodeHost.start(identity, network.dataDir(liar), (host, _) -> program.apply(identity, host), _ -> {});
+    }
+
+    /** An executor that sends a root which it has not signed, and then a false one which it has. */
+    private record OneBadSignature(NodeIdentity identity, Host host) implements NodeMachine {
+        @Override
+        public void start() {}
+
+        @Override
+        public NodeStatus status() {
+            return NodeStatus.ready(2);
+        }
+
+        @Override
+        public void receive(Peer sender, Message message) {
+            if (message instanceof OperatorMessage.RootsRequest(long request, long fromHeight)) {
+                Signed<Attestation> signed = identity.signed(new Attestation(2, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO));
+                var unsigned = new Signed<>(
+                        new Attestation(1, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO), signed.signer(), signed.signature());
+                host.network()
+                        .send(
+                                sender,
+                                new OperatorMessage.Roots(
+                                        request,
+                                        Stream.of(unsigned, signed)
+                                                .filter(root -> root.statement().height() >= fromHeight)
+                                                .toList()));
+            }
+        }
     }
 
     /** An executor that signed two false roots for height 1, and owns up to it. */

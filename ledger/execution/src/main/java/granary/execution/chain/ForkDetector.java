@@ -54,13 +54,16 @@ final class ForkDetector {
 
     private Verifier verifier;
     private long forkHeight;
-    private boolean hasEvidence;
 
     ForkDetector(Verifier verifier, Host host, EvidenceStore evidenceStore, BlockLog log) {
         this.verifier = verifier;
         this.host = host;
         this.evidenceStore = evidenceStore;
         this.log = log;
+        if (hasEvidence()) {
+            host.monitor().warn("Ordering has forked in this epoch, and this executor keeps the evidence.");
+            host.monitor().count("alarm.fork", 1);
+        }
     }
 
     void enter(Verifier next) {
@@ -156,7 +159,11 @@ final class ForkDetector {
     }
 
     private boolean isNews(long height) {
-        return height > forkHeight || (height > 0 && !hasEvidence);
+        return height > forkHeight || (height > 0 && !hasEvidence());
+    }
+
+    private boolean hasEvidence() {
+        return evidenceStore.has(null, Evidence.Fork.class);
     }
 
     private void raiseAlarm(long height) {
@@ -170,8 +177,8 @@ final class ForkDetector {
     }
 
     private void keep(Branch ours, Branch theirs) {
-        if (!hasEvidence) {
-            hasEvidence = keep(new Evidence.Fork(ours, theirs));
+        if (!hasEvidence()) {
+            keep(new Evidence.Fork(ours, theirs));
             if (ours.finalization().view() == theirs.finalization().view()) {
                 keepDoubleVotes(ours.finalization(), theirs.finalization());
             }
@@ -183,7 +190,7 @@ final class ForkDetector {
         for (CommitteeSignatures.Entry one : ours.voters().entries()) {
             for (CommitteeSignatures.Entry other : theirs.voters().entries()) {
                 if (one.signer() == other.signer()) {
-                    var _ = keep(new Evidence.ConflictingVotes(
+                    keep(new Evidence.ConflictingVotes(
                             new Signed<>(ours.vote(), one.signer(), one.signature()),
                             new Signed<>(theirs.vote(), other.signer(), other.signature())));
                 }
@@ -191,11 +198,9 @@ final class ForkDetector {
         }
     }
 
-    private boolean keep(Evidence evidence) {
+    private void keep(Evidence evidence) {
         if (verifier.evidence(evidence) instanceof Verified<Evidence> verified) {
             evidenceStore.keep(verified);
-            return true;
         }
-        return false;
     }
 }

@@ -149,12 +149,24 @@ public final class FinalizedChain implements ServedChain {
     }
 
     public FinalBlocks onDisk() {
-        return storedOn(disk);
+        return new StoredFinalBlocks(disk, epoch, 0);
     }
 
+    /** Blocks that a gap parts from a later recovery's opening block may be of a branch that it gave up, so they are not served. */
     @Override
     public FinalBlocks storedOn(Disk read) {
-        return new StoredFinalBlocks(read, epoch);
+        Map.Entry<Long, Gap> parting = gaps.isEmpty() ? null : gaps.floorEntry(lastRecoveryHeight());
+        return new StoredFinalBlocks(read, epoch, parting == null ? 0 : parting.getKey() - 1);
+    }
+
+    private long lastRecoveryHeight() {
+        return epoch.history().stream()
+                .mapToLong(known -> known instanceof CharteredEpoch opened
+                                && opened.handover().block().isOfRecovery()
+                        ? opened.handover().header().height()
+                        : 0)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the final block of that height if this node has it, even if it is not written yet. */

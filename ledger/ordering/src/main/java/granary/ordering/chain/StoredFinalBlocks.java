@@ -10,8 +10,11 @@ import granary.protocol.verify.CharteredEpoch;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** The final blocks that an orderer has written to disk. A task may read them. Those that a handover has ruled out read as absent. */
-record StoredFinalBlocks(Disk disk, Epoch epoch) implements FinalBlocks {
+/**
+ * The final blocks that an orderer has written to disk. A task may read them. Those that a handover has ruled out read as absent, and
+ * so do all through the hidden height.
+ */
+record StoredFinalBlocks(Disk disk, Epoch epoch, long hiddenHeight) implements FinalBlocks {
     /** Such blocks may lie below a gap, until that has moved down to them. */
     static boolean isRuledOut(BlockHeader block, Epoch epoch) {
         if (block.votingEpoch() >= epoch.number()) {
@@ -24,7 +27,7 @@ record StoredFinalBlocks(Disk disk, Epoch epoch) implements FinalBlocks {
 
     @Override
     public @Nullable Block block(long height) {
-        Block block = OrderingTable.FINAL_BLOCKS.get(disk, height, Block::read);
+        Block block = height <= hiddenHeight ? null : OrderingTable.FINAL_BLOCKS.get(disk, height, Block::read);
         return block == null || isRuledOut(block.header(), epoch) ? null : block;
     }
 

@@ -29,7 +29,11 @@ public sealed interface Evidence extends Encodable {
 
     /** Names the accused, or else the layer. */
     default String offender() {
-        return Objects.toString(accused(), Layer.ORDERING.toString());
+        return offender(accused());
+    }
+
+    static String offender(@Nullable Principal accused) {
+        return Objects.toString(accused, Layer.ORDERING.toString());
     }
 
     /** Whether it can be of that epoch. An attestation names none, and a liar may sign any height, so only its signature tells. */

@@ -10,7 +10,9 @@ import granary.client.file.HandoverFile;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
 import granary.protocol.verify.Verified;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
@@ -28,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,7 +90,7 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
 
     private static int gather(CommonOptions common, @Nullable Path folder) {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
-            var heard = new ArrayList<NodeId>();
+            var heard = new ArrayList<Peer>();
             Epoch epoch = ledger.newestEpoch();
             Collection<EvidenceFile> files = ask(ledger, heard::add);
             List<NodeId> seated = epoch.terms().seated();
@@ -107,20 +110,29 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
             int answered = seated.size() - silent.size();
             lines.add("%d of %d nodes answered, with %d items of evidence."
                     .formatted(answered, seated.size(), items.size()));
+            List<String> gone = leavers(epoch)
+                    .filter(leaver -> !heard.contains(leaver))
+                    .map(leaver -> leaver.seat().toString())
+                    .toList();
+            if (!gone.isEmpty()) {
+                lines.add("No leaver answered for " + String.join(", ", gone) + ".");
+            }
             var shown = new LinkedHashMap<String, Object>();
             shown.put("evidence", items);
             shown.put("unanswered", silent.stream().map(NodeId::toString).toList());
+            shown.put("unanswered_leavers", gone);
             common.print(shown, String.join("\n", lines));
             return answered == 0 ? ExitCode.UNKNOWN : ExitCode.DONE;
         }
     }
 
-    /** Asks every node, and returns one item for each offence, however many nodes witnessed it. */
-    private static Collection<EvidenceFile> ask(LedgerAccess ledger, Consumer<NodeId> answered) {
+    /** Asks every node and leaver, and returns one item for each offence, however many nodes witnessed it. */
+    private static Collection<EvidenceFile> ask(LedgerAccess ledger, Consumer<Peer> answered) {
         var queries = new NodeQueries(ledger.operator(), ledger.verifier());
-        var asked = new TreeMap<NodeId, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
-        for (NodeId node : ledger.epoch().terms().seated()) {
-            Duration timeout = ledger.mayBeRunning(node) ? TIMEOUT : TIMEOUT_IF_STOPPED;
+        var asked = new LinkedHashMap<Peer, CompletableFuture<Optional<List<Verified<Evidence>>>>>();
+        for (Peer node : Stream.concat(ledger.epoch().terms().seated().stream(), leavers(ledger.epoch()))
+                .toList()) {
+            Duration timeout = node instanceof NodeId seat && ledger.mayBeRunning(seat) ? TIMEOUT : TIMEOUT_IF_STOPPED;
             asked.put(node, queries.evidence(node, timeout).handle((items, _) -> Optional.ofNullable(items)));
         }
         var offences = new TreeMap<String, EvidenceFile>();
@@ -128,9 +140,14 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
             answered.accept(node);
             items.stream()
                     .map(item -> EvidenceFile.of(item, queries.verifier()))
-                    .forEach(file -> offences.putIfAbsent(file.evidence().offender() + " " + file.charge(), file));
+                    .forEach(file -> offences.putIfAbsent(
+                            file.evidence().offender() + " " + file.charge() + " " + file.epoch(), file));
         }));
         return offences.values();
+    }
+
+    private static Stream<Guest> leavers(Epoch epoch) {
+        return epoch.seatsLeft().stream().map(Guest::leaver);
     }
 
     private static Path export(EvidenceFile file, Epoch epoch, Path folder) {

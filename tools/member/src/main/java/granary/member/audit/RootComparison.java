@@ -5,10 +5,16 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
+import granary.protocol.verify.Verdict;
+import granary.protocol.verify.Verified;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compares replayed state roots with those that each executor signed, one range of heights at a time. */
@@ -18,7 +24,7 @@ public final class RootComparison {
     /**
      * How one executor's roots compare.
      *
-     * @param answered false if it was down, or sent what it had not signed; it was not asked again
+     * @param answered false if it was down, or sent what it had not signed
      * @param firstDifferentHeight null if all that it signed was right
      */
     public record Tally(
@@ -41,6 +47,10 @@ public final class RootComparison {
     }
 
     private final NodeQueries nodes;
+
+    /** The executors that let a query time out, and are not asked again. */
+    private final Set<NodeId> silent = ConcurrentHashMap.newKeySet();
+
     private List<Tally> tallies = List.of();
 
     RootComparison(NodeQueries nodes) {
@@ -74,19 +84,26 @@ public final class RootComparison {
     }
 
     private CompletableFuture<Tally> compare(Tally before, List<Attestation> replayed) {
-        if (!before.answered()) {
+        if (silent.contains(before.executor())) {
             return CompletableFuture.completedFuture(before);
         }
         long first = replayed.getFirst().height();
-        return nodes.roots(before.executor(), first, replayed.getLast().height(), TIMEOUT)
-                .thenApply(roots -> {
-                    Tally tally = before;
-                    for (Signed<Attestation> root : roots) {
-                        tally = tally.with(root.statement(), replayed.get((int)
-                                (root.statement().height() - first)));
+        var tally = new AtomicReference<>(before);
+        Consumer<Verdict<Signed<Attestation>>> count = verdict -> {
+            if (verdict instanceof Verified<Signed<Attestation>> root) {
+                Attestation signed = root.value().statement();
+                tally.updateAndGet(sum -> sum.with(signed, replayed.get((int) (signed.height() - first))));
+            } else {
+                tally.updateAndGet(Tally::unanswered);
+            }
+        };
+        return nodes.eachRoot(before.executor(), first, replayed.getLast().height(), TIMEOUT, count)
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        silent.add(before.executor());
+                        tally.updateAndGet(Tally::unanswered);
                     }
-                    return tally;
-                })
-                .exceptionally(_ -> before.unanswered());
+                    return tally.get();
+                });
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the evidence of Byzantine behaviour that a node has verified. One item of each kind is enough to prove a key
- * faulty, so only the first is kept, and a Byzantine node cannot fill the disk by misbehaving more.
+ * faulty, so only the first is kept, or the first in each epoch, and a Byzantine node cannot fill the disk by misbehaving more.
  */
 public final class EvidenceStore {
     private static final byte[] FIRST_KEY = {0, 1};
@@ -46,14 +46,16 @@ public final class EvidenceStore {
         verifier = present;
     }
 
-    /** Whether there is no need to gather, or check, more evidence like this against the seat's present key. */
-    public boolean has(Principal accused, Class<? extends Evidence> kind) {
-        return kept.contains(label(accused + (verifier == null ? "" : tenure(accused, verifier.epoch())), kind));
+    /** Whether there is no need to gather, or check, more evidence like this in the present epoch. A fork has no accused. */
+    public boolean has(@Nullable Principal accused, Class<? extends Evidence> kind) {
+        String tenure = verifier == null ? "" : tenure(accused, kind, verifier.epoch());
+        return kept.contains(label(Evidence.offender(accused) + tenure, kind));
     }
 
     public void keep(Verified<Evidence> verified) {
         Evidence evidence = verified.value();
-        String tenure = verifier == null ? "" : tenure(evidence.accused(), verifier.epochOf(verified));
+        String tenure =
+                verifier == null ? "" : tenure(evidence.accused(), evidence.getClass(), verifier.epochOf(verified));
         Bytes label = label(evidence.offender() + tenure, evidence.getClass());
         if (!kept.contains(label)) {
             kept.add(label);
@@ -87,9 +89,12 @@ public final class EvidenceStore {
                 request, stored == null ? null : UnreadableDataException.decodeStored(stored, Evidence::read));
     }
 
-    /** Tells a later key from the founding key of its seat, whose label is as release 0.2 wrote it. */
-    private static String tenure(@Nullable Principal accused, Epoch signedIn) {
-        if (accused == null) {
+    /**
+     * Tells a later key from the founding key of its seat, whose label is as release 0.2 wrote it. Evidence that can become historic
+     * is kept for each epoch.
+     */
+    private static String tenure(@Nullable Principal accused, Class<? extends Evidence> kind, Epoch signedIn) {
+        if (accused == null || kind == Evidence.FalseRoot.class) {
             return signedIn.number() == Epoch.FIRST_EPOCH ? "" : " in epoch " + signedIn.number();
         }
         Genesis genesis = signedIn.genesis();

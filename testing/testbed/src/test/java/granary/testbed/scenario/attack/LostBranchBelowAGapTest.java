@@ -2,9 +2,11 @@ package granary.testbed.scenario.attack;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.OrderingMessage;
 import granary.protocol.recovery.RecoveryPlan;
+import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimMessage;
@@ -14,7 +16,6 @@ import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Orderers enter an epoch whose opening block lies far above the blocks that they have to give up (B2120). */
@@ -32,19 +33,10 @@ class LostBranchBelowAGapTest {
 
     @Test
     void aForkThatStayedBelowTheSavedBranchIsNoticedAndRecoveredFrom() {
-        ledger.ordering().forEach(SimNode::crash);
-        List<SimNode.Snapshot> snapshots =
-                ledger.ordering().stream().map(SimNode::snapshot).toList();
-        ledger.start();
+        Runnable restore = ledger.snapshotOrdering();
         world.runFor(BRANCH_MILLIS + 20_000);
-        ledger.ordering().forEach(SimNode::crash);
-        world.runFor(1000);
-        for (SimNode orderer : ledger.ordering()) {
-            orderer.markFaulty();
-            orderer.rollBack(snapshots.get(orderer.id().index()));
-        }
+        restore.run();
         world.runFor(BRANCH_MILLIS);
-
         SimNetwork.Rule slow = withholdHistory();
         new SimRecovery(world, 1).carryOut(false);
 
@@ -68,6 +60,32 @@ class LostBranchBelowAGapTest {
         restored.rollBack(backup);
 
         assertGoesOnOnce(slow);
+    }
+
+    /** Its blocks are both lower and older than the base, so the handover alone does not rule them out (B2231). */
+    @Test
+    void noOrdererServesTheLostBranchWhileItsGapIsOpen() {
+        long sharedHeight = ledger.checkers().chain().tip().height();
+        SimNetwork.Rule hidden = world.links().isolate(ledger.ordering());
+        Runnable backToTheStart = ledger.snapshotOrdering();
+        world.runFor(15_000);
+        Runnable backToTheLostBranch = ledger.snapshotOrdering();
+        backToTheStart.run();
+        hidden.lift();
+        world.runFor(40_000);
+        backToTheLostBranch.run();
+        world.links().drop(sent -> isHistory(sent) && sent.to().isIn(Layer.ORDERING));
+        new SimRecovery(world, 1).carryOut(false);
+        ScriptedMachine follower = world.scriptedClient(3);
+        world.runFor(2000);
+
+        follower.sendToAll(world.epoch().ordering().nodes(), new ChainMessage.BlocksRequest(sharedHeight + 10));
+        follower.sendToAll(world.epoch().execution().nodes(), new ChainMessage.BlocksRequest(sharedHeight + 10));
+        world.runFor(1000);
+
+        assertThat(follower.received(ChainMessage.Blocks.class))
+                .map(answer -> answer.segment().blocks().getFirst().header())
+                .containsOnly(ledger.checkers().chain().header(sharedHeight + 10));
     }
 
     private SimNetwork.Rule withholdHistory() {
