@@ -316,6 +316,30 @@ class FollowIT extends GatewayFixture {
         }
     }
 
+    /** B2267. */
+    @Test
+    void aFollowerWhoseKeyWasReplacedEndsSoThatItIsStartedWithTheNewOne() throws Exception {
+        postgres.query("postgres", "CREATE DATABASE rekeyed");
+        String follow = "follow " + postgres.url("rekeyed") + " --member 18";
+        Process follower = terminal.start(follow + " --timeout 2");
+        try {
+            while (postgres.query("rekeyed", "SELECT 1 FROM pg_class WHERE relname = 'granary_feeds'")
+                    .isEmpty()) {
+                assertThat(follower.isAlive()).as("the follower runs").isTrue();
+                pause();
+            }
+            terminal.offline("amend --rekey-member 18").done();
+
+            assertThat(follower.waitFor(Duration.ofSeconds(90)))
+                    .as("the follower has ended")
+                    .isTrue();
+            assertThat(follower.exitValue()).isEqualTo(ExitCode.BAD_INPUT);
+        } finally {
+            follower.destroyForcibly();
+        }
+        terminal.run("%s --catch-up", follow).done();
+    }
+
     @Test
     void mistakesAreToldFromOutages() throws SQLException {
         postgres.query("postgres", "CREATE DATABASE forms");
