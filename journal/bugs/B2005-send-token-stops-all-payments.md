@@ -26,4 +26,4 @@ A caller with some 5,400 signed transactions of unknown outcome gets `over-quota
 
 `GatewayKeysIT.claimsThatCannotRunNowKeepNoOtherPaymentWaiting` failed without the fix.
 
-What is left is open as [B2220](B2220-a-fast-clock-fills-the-send-window.md).
+What it left was [B2220](B2220-a-fast-clock-fills-the-send-window.md).

@@ -165,7 +165,7 @@ public final class ClientMachine implements Machine {
         outbox = new TransactionOutbox(
                 epoch.timing(), host.clock(), ledger, window, sender, receiptWatcher, lapsed, lapsedClaims);
         resolver = new OutcomeResolver<>(verifier, responseVerifier, peerHealth, ledger, floor, outbox);
-        earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing());
+        earlyTransactions = new EarlyTransactions(host.clock(), ledger, epoch.timing(), window);
         transactionWatcher = new TransactionWatcher(
                 watching,
                 epoch.timing(),
@@ -205,12 +205,8 @@ public final class ClientMachine implements Machine {
         }
         calls.outcome(transaction.key(), timeoutMillis, answer, (millis, done) -> {
             var caller = new PendingTransaction.Caller(transaction, deadlineAfter(millis), done);
-            whenDue(
-                    transaction.key(),
-                    earlyTransactions.dueMillis(transaction),
-                    caller.deadlineMillis(),
-                    () -> outbox.submit(caller),
-                    done);
+            learnTimeIfEarly(earlyTransactions.dueMillis(transaction), millis);
+            earlyTransactions.submit(caller, outbox::submit);
         });
     }
 
@@ -218,12 +214,13 @@ public final class ClientMachine implements Machine {
     public void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> answer) {
         calls.outcome(key, timeoutMillis, answer, (millis, done) -> {
             long deadlineMillis = deadlineAfter(millis);
-            whenDue(
-                    key,
-                    earlyTransactions.dueMillis(key.id()),
+            long dueMillis = earlyTransactions.dueMillis(key.id());
+            learnTimeIfEarly(dueMillis, millis);
+            earlyTransactions.keep(
+                    dueMillis,
                     deadlineMillis,
                     () -> transactionWatcher.watch(key, deadlineMillis, done),
-                    done);
+                    () -> done.accept(new Answer.Unknown(key)));
         });
     }
 
@@ -437,17 +434,11 @@ public final class ClientMachine implements Machine {
         }
     }
 
-    private void whenDue(
-            TransactionKey key, long dueMillis, long deadlineMillis, Runnable go, Consumer<Answer> answer) {
-        if (!earlyTransactions.isEarly(dueMillis)) {
-            go.run();
-            return;
+    /** The local clock may be behind, so any read is made: its seal tells the ledger's time. */
+    private void learnTimeIfEarly(long dueMillis, long timeoutMillis) {
+        if (ledger.height() < 0 && earlyTransactions.isEarly(dueMillis) && reads.isIdle()) {
+            read(LeafRange.of(0), timeoutMillis, _ -> {});
         }
-        if (ledger.height() < 0 && reads.isIdle()) {
-            // The local clock may be behind, so any read is made: its seal tells the ledger's time.
-            read(LeafRange.of(0), deadlineMillis - host.clock().steadyMillis(), _ -> {});
-        }
-        earlyTransactions.keep(dueMillis, deadlineMillis, go, () -> answer.accept(new Answer.Unknown(key)));
     }
 
     private long deadlineAfter(long timeoutMillis) {

@@ -39,6 +39,7 @@ public final class SendWindow {
     private final long periodMillis;
     private long narrowedMillis = LedgerClock.NEVER;
     private long weight;
+    private long weightBeside;
     private long period;
     private long answeredInPeriod;
     private long answeredBefore;
@@ -79,7 +80,16 @@ public final class SendWindow {
         long widenedMillis = Math.min(WIDENING_MILLIS, clock.steadyMillis() - narrowedMillis);
         long narrow = narrowest + answeredOnAverage;
         long wide = reserved + Math.max(answeredBefore, answeredInPeriod);
-        return weight >= Math.min(widest, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
+        return weight - weightBeside >= Math.min(widest, narrow + (wide - narrow) * widenedMillis / WIDENING_MILLIS);
+    }
+
+    /** Transactions that may be too early to run have a reservation's depth of their own, which does not count in the window. */
+    boolean hasRoomBeside() {
+        return weightBeside < reserved;
+    }
+
+    void countBeside(int change) {
+        weightBeside += change;
     }
 
     void add(int added) {

@@ -9,7 +9,6 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,12 +71,13 @@ class WrongClocksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 60_000})
-    @KnownBug(value = "B2220", failsWith = "the timely transfer", controls = 1)
-    void earlyTransactionsKeepNoTimelyOneWaiting(long skewMillis) {
+    @CsvSource({"0, true", "60000, true", "60000, false"})
+    void earlyTransactionsKeepNoTimelyOneWaiting(long skewMillis, boolean hasSeenASeal) {
         var stage = new Stage(NetworkSize.SMALL);
         stage.client.setClockSkew(skewMillis);
-        stage.answerTo(stage.transfer(1));
+        if (hasSeenASeal) {
+            stage.answerTo(stage.transfer(1));
+        }
         long window = BlockBudget.depthOf(stage.genesis.capacity().reservationOf(0));
         for (int count = 0; count < window + 10; count++) {
             var early = TransactionId.at(stage.world.wallMillis() + 60_000, stage.world.random());
