@@ -24,4 +24,4 @@ Each such opening adds a key to the member's log.
 
 `ReplicasIT.openingsWithIdsOfTheirOwnEachGetANumberToo` failed without the fix.
 
-What is left is open as [B2221](B2221-only-seven-numbers-are-guarded.md).
+What it left was [B2221](B2221-only-seven-numbers-are-guarded.md).

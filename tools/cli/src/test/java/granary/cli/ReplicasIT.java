@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -134,6 +135,30 @@ class ReplicasIT extends ReplicasFixture {
 
         assertThat(replies.stream()
                         .map(reply -> reply.join().ok().at("/accounts/0").longValue()))
+                .doesNotHaveDuplicates();
+    }
+
+    /** B2221. The requests differ in size, so one's first numbers are another's last. */
+    @Test
+    void noneOfManyNumbersInOneRequestIsLostToAnotherGateway() {
+        var random = new SplittableRandom(4);
+        String opening =
+                "{'type': 'open-account', 'member': %d, 'asset': 'UNIT@0', 'keys': ['%s']}".formatted(MEMBER, keyOf(7));
+
+        List<CompletableFuture<Reply>> replies = IntStream.rangeClosed(1, 18)
+                .mapToObj(count -> replica(count % 3)
+                        .signed(
+                                OPERATIONS + "?wait=120",
+                                "many " + count,
+                                "{'id': '%s', 'operations': %s}"
+                                        .formatted(
+                                                TransactionId.at(System.currentTimeMillis(), random),
+                                                Collections.nCopies(count, opening))))
+                .toList();
+
+        assertThat(replies.stream()
+                        .flatMap(reply -> reply.join().ok().get("accounts").valueStream()))
+                .hasSize(18 * 19 / 2)
                 .doesNotHaveDuplicates();
     }
 

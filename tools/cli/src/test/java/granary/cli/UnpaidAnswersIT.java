@@ -2,9 +2,12 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.client.file.FileVerdict;
-import granary.client.file.ReceiptFile;
+import granary.client.keys.Claimant;
+import granary.client.keys.KeyView;
+import granary.client.keys.PaymentKeys;
+import granary.gateway.keys.RequestNames;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.TransactionId;
 import granary.testkit.KnownBug;
 import granary.testkit.Slow;
@@ -20,8 +23,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** No answer says that nothing was paid unless the ledger proves it of the key. Each test has accounts of its own. */
 @Slow
@@ -182,25 +187,31 @@ class UnpaidAnswersIT extends GatewayFixture {
         assertThat(second.status()).as("the second held try").isNotIn(200, 202);
     }
 
-    /** If another gateway takes a number that is no guard, the caller's id is used up by {@code already-exists}. */
+    /** B2221. If another gateway takes a number whose key is unused, the caller's id is used up by {@code already-exists}. */
     @ParameterizedTest
-    @ValueSource(ints = {7, 8})
-    @KnownBug(value = "B2221", failsWith = "the guarded numbers", controls = 1)
-    void everyNumberThatTheGatewayChoosesIsGuarded(int openings) {
+    @ValueSource(ints = {7, 8, 32})
+    void everyNumberThatTheGatewayChoosesIsGuarded(int openings, @TempDir Path cache) {
         var id = TransactionId.at(System.currentTimeMillis(), new SplittableRandom(openings));
         String opening = "{'type': 'open-account', 'member': 6, 'asset': 'UNIT@0', 'keys': ['%s']}".formatted(keyOf(6));
 
-        String signed = gateway.signed(
+        JsonNode opened = gateway.signed(
                         "/v1/operations",
                         "{'id': '%s', 'operations': %s}".formatted(id, Collections.nCopies(openings, opening)))
-                .ok()
-                .get("receipt")
-                .toString();
+                .ok();
 
-        var receipt = (FileVerdict.Genuine<ReceiptFile>) ReceiptFile.check(signed, verifier);
-        assertThat(receipt.file().transaction().body().claim().keys().stream().skip(1))
-                .as("the guarded numbers")
-                .hasSize(openings);
+        int member = network.genesis().members().size() - 1;
+        var claimant = new Claimant(network.genesis(), member, network.keys().memberClient(member), KeyLog.REQUESTS);
+        var names = new RequestNames(claimant.secret());
+        try (PaymentKeys log = PaymentKeys.open(cache, client, claimant)) {
+            KeyView view = log.viewNow(PaymentKeys.within(TIMEOUT));
+            assertThat(opened.get("accounts")
+                            .valueStream()
+                            .flatMap(number -> view.find(names.accountNumber(number.longValue())).stream()))
+                    .as("the guarded numbers")
+                    .hasSize(openings)
+                    .allMatch(use -> use.transaction().id().equals(id)
+                            || use.height() < opened.get("height").longValue());
+        }
     }
 
     private static String retryIn(GatewayCaller.Reply reply) {

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,8 +35,10 @@ final class AccountNumbers {
         /**
          * Returns the operations with a number in place of each opening's member. Mistakes are left for their reader.
          * From the third try on some numbers are skipped at random, or a busier gateway could be first every time.
+         *
+         * @param isTaken tells of a number that any gateway has chosen for good, and may not have opened yet
          */
-        JsonNode fillIn(JsonNode operations, ProofBundle proofBundle) {
+        JsonNode fillIn(JsonNode operations, ProofBundle proofBundle, LongPredicate isTaken) {
             close();
             int skipped = ThreadLocalRandom.current()
                     .nextInt(1 << Math.min(MAX_SKIP_BITS, SKIP_BITS_PER_TRY * Math.max(0, tries++ - 1)));
@@ -53,7 +56,7 @@ final class AccountNumbers {
                             member,
                             proofBundle.nextAccount(member) + (long) skipped * numbering.stepOf(member),
                             numbering,
-                            named);
+                            isTaken.or(named::contains));
                     memberByNumber.put(number, member);
                     ((ObjectNode) item).put("account", number).remove("member");
                 }
@@ -94,11 +97,12 @@ final class AccountNumbers {
         return new Reservation();
     }
 
-    private synchronized long reserve(int member, long lowest, AccountNumbering numbering, Set<Long> named) {
+    private synchronized long reserve(int member, long lowest, AccountNumbering numbering, LongPredicate isTaken) {
         long number = numbering.nextAfter(member, Math.max(lowest - 1, highestOpened.getOrDefault(member, -1L)));
-        while (named.contains(number) || !reserved.add(number)) {
+        while (reserved.contains(number) || isTaken.test(number)) {
             number = numbering.nextAfter(member, number);
         }
+        reserved.add(number);
         return number;
     }
 

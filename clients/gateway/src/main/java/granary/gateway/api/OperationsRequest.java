@@ -35,11 +35,13 @@ final class OperationsRequest implements PaymentRequest {
     private final JsonNode json;
     private final TransactionLabels labels;
     private final AccountNumbers.Reservation numbers;
+    private final NumberClaims numberClaims;
 
     OperationsRequest(SigningMeans means, ApiCall call, RequestFields fields, AccountNumbers.Reservation numbers) {
         this.means = means;
         this.call = call;
         this.numbers = numbers;
+        numberClaims = new NumberClaims(means.services().requestKeys(), call);
         labels = TransactionLabels.of(fields);
         json = fields.list("operations");
     }
@@ -62,8 +64,18 @@ final class OperationsRequest implements PaymentRequest {
     @Override
     public SortedMap<Integer, Transaction> sign(SortedMap<Integer, Stamp> stamps, Optional<Begun> begun) {
         Stamp stamp = stamps.firstEntry().getValue();
+        Optional<Transaction> signed;
+        do {
+            signed = trySigning(stamp);
+        } while (signed.isEmpty());
+        return new TreeMap<>(Map.of(0, signed.get()));
+    }
+
+    /** Returns nothing if another gateway has just taken one of the chosen numbers. */
+    private Optional<Transaction> trySigning(Stamp stamp) {
         ProofBundle proofBundle = means.services().proofBundle(call);
-        List<Operation> operations = OperationJson.read(numbers.fillIn(json, proofBundle), proofBundle);
+        List<Operation> operations =
+                OperationJson.read(numbers.fillIn(json, proofBundle, numberClaims.ofOthers()), proofBundle);
         Draft draft = Draft.of(
                 labels.id().orElse(stamp.id()),
                 operations,
@@ -78,11 +90,12 @@ final class OperationsRequest implements PaymentRequest {
             // This throws, and names those who have not signed.
             var _ = draft.signedBy(signers).transaction();
         }
-        Claim claim = mayTakeOtherNumbers(operations, proofBundle) ? yieldingNumbers(stamp.claim()) : stamp.claim();
-        return new TreeMap<>(Map.of(
-                0,
-                Transaction.signTogether(means.genesis(), List.of(draft.body().withClaim(claim)), signers)
-                        .getFirst()));
+        Optional<Claim> claim = mayTakeOtherNumbers(operations, proofBundle)
+                ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(stamp.claim(), guards))
+                : Optional.of(stamp.claim());
+        return claim.map(draft.body()::withClaim)
+                .map(body -> Transaction.signTogether(means.genesis(), List.of(body), signers)
+                        .getFirst());
     }
 
     /** A hold's poster or releaser is not in the request, and neither is an asset's issuer. */
@@ -142,18 +155,13 @@ final class OperationsRequest implements PaymentRequest {
      * The numbers are guards of the claim, so the loser of a race is refused before it uses its id, which may be the
      * caller's. Only a request with no id can also be tried again after an opening that had no such guard.
      */
-    private Claim yieldingNumbers(Claim claim) {
-        Stream<PaymentKey> guards = numbers.chosen().stream()
-                .sorted()
-                .map(means.services().requestKeys().names()::accountNumber);
+    private Claim yieldingNumbers(Claim claim, List<PaymentKey> guards) {
         var guarded = new Claim(
                 claim.member(),
                 claim.log(),
                 claim.memberKey(),
                 claim.sinceMillis(),
-                Stream.concat(claim.keys().stream(), guards)
-                        .limit(Claim.MAX_KEYS)
-                        .toList(),
+                Stream.concat(claim.keys().stream(), guards.stream()).toList(),
                 claim.fingerprint(),
                 claim.detail());
         return labels.id().isEmpty() ? KeyChain.passingOnIfNumberIsTaken(guarded) : guarded;
