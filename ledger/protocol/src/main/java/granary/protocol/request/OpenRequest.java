@@ -147,14 +147,14 @@ public final class OpenRequest {
         giveBackBudget();
     }
 
-    /** Returns the bytes that the request takes of the budget. */
-    long begin() {
+    /** The bytes are taken first, since after a pause the request may time out, and give them back, within this call. */
+    void begin(LinkBudget budget) {
         budgetBytes = request.bytes();
+        budget.take(budgetBytes);
         toAsk = request.width(0);
         probeOneSuspect();
         askMore();
         awaitAnswers(nowMillis(), policy.leastTimeoutMillis());
-        return budgetBytes;
     }
 
     /** What was asked in the ended epoch may never be delivered, so other peers are asked too, or the same again. */

@@ -114,7 +114,7 @@ public final class Requester {
         while (!unbegun.isEmpty() && (policy.priority() == Priority.LIVE || budget.hasRoom())) {
             OpenRequest next = unbegun.removeFirst();
             begun.add(next);
-            budget.take(next.begin());
+            next.begin(budget);
         }
     }
 

@@ -40,6 +40,8 @@ final class FakeHost implements Clock, Network, Workers, Monitor {
             new TreeSet<>(Comparator.comparingLong(Due::atMillis).thenComparingLong(Due::order));
     private long nowMillis;
     private long order;
+    private long readingsBeforePause;
+    private long pauseMillis;
 
     Host host() {
         return new Host(this, this, this, this, new Random(1), new FixedMembership(Samples.GENESIS, this));
@@ -55,6 +57,12 @@ final class FakeHost implements Clock, Network, Workers, Monitor {
         nowMillis = endMillis;
     }
 
+    /** Lets time pass, with no timer firing, after so many more readings of the steady clock. */
+    void pauseAtReading(int readings, long millis) {
+        readingsBeforePause = readings;
+        pauseMillis = millis;
+    }
+
     @Override
     public long wallMillis() {
         return nowMillis;
@@ -62,6 +70,7 @@ final class FakeHost implements Clock, Network, Workers, Monitor {
 
     @Override
     public long steadyMillis() {
+        nowMillis += readingsBeforePause-- == 0 ? pauseMillis : 0;
         return nowMillis;
     }
 

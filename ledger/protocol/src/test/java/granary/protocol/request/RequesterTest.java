@@ -178,6 +178,22 @@ class RequesterTest {
         assertThat(asked).hasSize(2 * withinBudget);
     }
 
+    /** A real clock moves on within an event, as when the process is paused. */
+    @Test
+    void requestsThatTimeOutAsTheyBeginLeaveTheBudgetWhole() {
+        PEERS.forEach(peer -> behaviours.put(peer, (_, _) -> {}));
+        for (int reading = 0; reading < 100; reading++) {
+            host.pauseAtReading(reading, TIMEOUT_MILLIS);
+            want(0).open.cancel();
+        }
+        host.pauseAtReading(0, 0);
+        asked.clear();
+
+        wantMany(100);
+
+        assertThat(asked).hasSize((int) Math.ceilDiv(LinkBudget.LEAST_BYTES, BYTES));
+    }
+
     @Test
     void liveRequestsDoNotWaitForTheBudget() {
         requester = requester(Priority.LIVE, Integer.MAX_VALUE);
