@@ -22,7 +22,6 @@ import granary.testbed.history.verdict.HistoryVerdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -132,16 +131,10 @@ public final class RecordMerger {
 
     private List<String> witnessed() {
         var receiptChecker = new ReceiptChecker();
-        RunRecord.Balances first = shares.getFirst().start().balances().orElseThrow();
+        if (!RunRecord.Start.agree(all(ShareRecord::start))) {
+            receiptChecker.report("the shares read different starting balances");
+        }
         for (ShareRecord share : shares) {
-            // Between two readings another share's warm-up may have moved money, but cannot have made any.
-            RunRecord.Balances own = share.start().balances().orElseThrow();
-            if (own.height() == first.height()
-                    ? !Arrays.equals(own.byAccount(), first.byAccount())
-                    : Arrays.stream(own.byAccount()).sum()
-                            != Arrays.stream(first.byAccount()).sum()) {
-                receiptChecker.report("share " + share.share() + " read other starting balances than the first");
-            }
             share.violations().forEach(receiptChecker::report);
             share.sealedRoots().forEach(receiptChecker::seeSealedRoot);
         }

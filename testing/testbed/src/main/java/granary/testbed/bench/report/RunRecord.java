@@ -94,6 +94,18 @@ public record RunRecord(
                             .map(share -> share.balances().orElseThrow())
                             .min(Comparator.comparingLong(Balances::height)));
         }
+
+        /** Between two heights another share's warm-up may have moved money, but cannot have made any. */
+        public static boolean agree(List<Start> shares) {
+            List<Balances> readings =
+                    shares.stream().map(share -> share.balances().orElseThrow()).toList();
+            return readings.stream()
+                    .allMatch(one -> readings.stream()
+                            .allMatch(other -> one.height() == other.height()
+                                    ? Arrays.equals(one.byAccount(), other.byAccount())
+                                    : Arrays.stream(one.byAccount()).sum()
+                                            == Arrays.stream(other.byAccount()).sum()));
+        }
     }
 
     /** From time 0 to the last outcome. */

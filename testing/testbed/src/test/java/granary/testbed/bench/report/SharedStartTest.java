@@ -17,9 +17,19 @@ class SharedStartTest {
         assertThat(joined.balances().orElseThrow().byAccount()).containsExactly(1000);
     }
 
-    private static RunRecord.Start share(long startHeight, long readHeight, long balance) {
+    @Test
+    void anyTwoSharesThatReadAtOneHeightMustAgreeOnEveryBalance() {
+        RunRecord.Start first = share(90, 10, 5, 5);
+
+        assertThat(RunRecord.Start.agree(List.of(first, share(90, 12, 4, 6), share(90, 12, 4, 6))))
+                .isTrue();
+        assertThat(RunRecord.Start.agree(List.of(first, share(90, 12, 4, 7)))).isFalse();
+        assertThat(RunRecord.Start.agree(List.of(first, share(90, 12, 4, 6), share(90, 12, 6, 4))))
+                .isFalse();
+    }
+
+    private static RunRecord.Start share(long startHeight, long readHeight, long... balances) {
         var sealed = new Attestation(readHeight, Hash.ZERO, 0, Hash.ZERO, Hash.ZERO);
-        return new RunRecord.Start(
-                startHeight, Optional.of(new RunRecord.Balances(sealed, new long[] {balance}, List.of())));
+        return new RunRecord.Start(startHeight, Optional.of(new RunRecord.Balances(sealed, balances, List.of())));
     }
 }
