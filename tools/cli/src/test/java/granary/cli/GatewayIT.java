@@ -21,6 +21,7 @@ import granary.protocol.transaction.TransactionId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -50,6 +51,25 @@ class GatewayIT extends GatewayFixture {
                         .ok()
                         .findValuesAsString("amount"))
                 .containsExactly(List.of("9", "-8"), List.of("9", "-8"), List.of("1"));
+    }
+
+    /** B2251. */
+    @Test
+    void aPeriodsBoundMayLieWithinAMillisecond() {
+        gateway.signed(TRANSFERS, "{'from': 873, 'to': 874, 'amount': '1', 'reference': 'at the bound'}")
+                .ok();
+        String statement = "/v1/accounts/874/statement";
+        Instant bound = Instant.parse(gateway.get(statement)
+                        .ok()
+                        .get("entries")
+                        .findValuesAsString("time")
+                        .getLast())
+                .plusNanos(500_000);
+
+        assertThat(gateway.get(statement + "?to=" + bound).ok().findValuesAsString("reference"))
+                .contains("at the bound");
+        assertThat(gateway.get(statement + "?from=" + bound).ok().findValuesAsString("reference"))
+                .doesNotContain("at the bound");
     }
 
     @Test

@@ -22,6 +22,7 @@ import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -46,7 +47,8 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
     private void draft(ApiCall call) throws InterruptedException {
         RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "signers"));
         TransactionId id = fields.optionalText("opens")
-                .map(time -> Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time)))
+                .map(time ->
+                        Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time, Instant::toEpochMilli)))
                 .orElseGet(() -> TransactionId.at(System.currentTimeMillis(), new SecureRandom()));
         if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");

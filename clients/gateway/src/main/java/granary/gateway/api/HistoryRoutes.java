@@ -131,10 +131,13 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     private void statement(ApiCall call) throws InterruptedException {
         long number = call.pathNumber("number");
         call.grant().requireAccount(number);
-        long toMillis = call.query("to").map(time -> ApiCall.millis("to", time)).orElse(Long.MAX_VALUE);
+        long toMillis = call.query("to")
+                .map(time -> ApiCall.millis("to", time, StatementFile::boundMillis))
+                .orElse(Long.MAX_VALUE);
         long beginningMillis = Math.min(services.genesis().createdMillis(), toMillis - 1);
-        long fromMillis =
-                call.query("from").map(time -> ApiCall.millis("from", time)).orElse(beginningMillis);
+        long fromMillis = call.query("from")
+                .map(time -> ApiCall.millis("from", time, StatementFile::boundMillis))
+                .orElse(beginningMillis);
         String format = call.choice("format", "json", "csv", "camt.053");
         if (fromMillis < 0 || fromMillis >= toMillis || fromMillis > System.currentTimeMillis()) {
             throw Problem.BAD_REQUEST.because("'from' must lie after 1970, before 'to', and not in the future");

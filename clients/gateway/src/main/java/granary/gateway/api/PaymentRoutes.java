@@ -22,6 +22,7 @@ import granary.protocol.crypto.HashDomain;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.transaction.TransactionBody;
 import io.javalin.config.RoutesConfig;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
@@ -124,7 +125,7 @@ public final class PaymentRoutes implements RouteGroup {
                     read.apply(fields),
                     fingerprint,
                     fields.has(TRANSFERS),
-                    fields.optionalText(NOT_AFTER).map(time -> ApiCall.millis(NOT_AFTER, time)));
+                    fields.optionalText(NOT_AFTER).map(time -> ApiCall.millis(NOT_AFTER, time, Instant::toEpochMilli)));
         } catch (RuntimeException failure) {
             ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
             throw mistakes.ofUnreadable(mistake, fingerprint);

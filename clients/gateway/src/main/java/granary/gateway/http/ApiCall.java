@@ -12,9 +12,9 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.util.BufferUtil;
@@ -338,10 +339,11 @@ public final class ApiCall {
         return HexFormat.of().parseHex(text);
     }
 
-    public static long millis(String name, String text) {
+    /** @param inLedgerTime gives the whole millisecond that means the same, for a time that is finer */
+    public static long millis(String name, String text, ToLongFunction<Instant> inLedgerTime) {
         try {
-            return Instant.parse(text).toEpochMilli();
-        } catch (DateTimeParseException | ArithmeticException e) {
+            return inLedgerTime.applyAsLong(Instant.parse(text));
+        } catch (DateTimeException | ArithmeticException e) {
             throw Problem.BAD_REQUEST.because("'" + name + "' must be a time such as 2027-09-30T14:00:00Z");
         }
     }

@@ -41,6 +41,11 @@ public record StatementFile(AccountStatement statement) implements ProofFile {
                 (proof, own) -> verified(ProofJson.decode(proof, "statement", AccountStatement::read), own));
     }
 
+    /** Returns the first ledger time that is not before a period's bound, which therefore parts the entries as the bound does. */
+    public static long boundMillis(Instant bound) {
+        return bound.minusNanos(1).plusMillis(1).toEpochMilli();
+    }
+
     @Override
     public boolean isHistoric(Epoch known) {
         return epochs().isHistoric(known);

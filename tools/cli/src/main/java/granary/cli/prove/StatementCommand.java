@@ -108,10 +108,10 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
     }
 
     private AccountStatement fetch(LedgerAccess ledger, ClientSession session) {
-        long toMillis = to == null ? Long.MAX_VALUE : TimeArgument.any(to).toEpochMilli();
+        long toMillis = to == null ? Long.MAX_VALUE : StatementFile.boundMillis(TimeArgument.any(to));
         long fromMillis = from == null
                 ? Math.min(ledger.genesis().createdMillis(), toMillis)
-                : TimeArgument.any(from).toEpochMilli();
+                : StatementFile.boundMillis(TimeArgument.any(from));
         if (fromMillis > toMillis) {
             throw new SetupException("--to lies before --from");
         }
