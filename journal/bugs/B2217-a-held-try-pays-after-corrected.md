@@ -1,6 +1,6 @@
 # B2217: a held try can still pay after `corrected`
 
-**Open.** It is what the fix of [B2034](B2034-pays-after-corrected.md) left, and was noted during that work, by a model.
+**Open, and no gateway can end it for callers that follow the manual.** It is what the fix of [B2034](B2034-pays-after-corrected.md) left, and was noted during that work, by a model.
 
 ## How it showed
 
@@ -9,17 +9,32 @@ A try that arrives after its key was answered with `corrected` is paid in two ca
 - The body that was called a mistake was readable, but differed from the held one.
 - It is the second of two abandoned tries, which a proxy delivers in turn on open connections.
 
-## Cause
+The key still pays once. A caller that keeps it, as it was told to, gets the receipt or `key-reused`. Only one that drops the key without cancelling it is misled.
 
-`MistakeNotes` takes the first for the correction, and the second for a caller that sends its request again after the 503. Each has the same bytes as the request that it is taken for.
+## Why no fix is possible
 
-## What is left to try
+The manual says to correct a request and keep its key, and P53 says that a retry of an unused key pays. A correction may be another body, or the same body after a route was filled or a token changed.
 
-Neither of these has been tried.
+Take a run in which a caller hears `corrected`, corrects the request, and is paid at its nth try. In a second run the caller sends those n tries first, and gives each up. A proxy holds them. The caller sends the mistake, hears `corrected`, and stops. The proxy then delivers the n tries at the times of the first run, and waits for each answer.
 
-- A mistake's note could count for every body under its key. That ends the first case, and costs every correction a 503.
-- The answer could carry a value that the next try must repeat, which no held try can know. That ends both, but every caller must change, and so must the tests of B2034.
+A try has nothing in it from an earlier answer, so every gateway sees the same bytes at the same times in both runs, and pays in both. A gateway can only choose n, which is now 1 for another body and 2 for the same.
 
-## Test
+## What was tried
 
-In `UnpaidAnswersIT`, `aHeldTryDoesNotPayAfterAReadableButDifferentRetryWasCalledAMistake` and `twoHeldTriesOnOpenConnectionsDoNotPayAfterAMistake` are expected to fail. They have no proxy, and send each held try at the moment of its delivery.
+The same body was barred for good: once it had become payable, its next try cancelled the key and got `new-key`. On real processes no such try paid any more. But no caller could then mend a cause and keep its key, and three tests of that failed, in `UnpaidAnswersIT` and `ReplicasIT`. One of them only corrects a body that was not JSON.
+
+A replica that lacks a signing key says `corrected` too, so its sibling would cancel what it should pay, which is [B2043](B2043-a-replicas-lack-is-final.md) again. Those cases take only plain use, and the first case of this bug would remain. So the change was undone.
+
+| Not tried | Why |
+|---|---|
+| A 503 for every correction | It raises n from 1 to 2, and fails a program that corrects a typing error and expects 200 |
+| A value in the answer that the next try must repeat | It ends both cases, but no present caller could correct anything |
+| `look-up` for every mistake | It only withdraws the promise |
+
+## What a caller does
+
+A caller that gives a key up sends `DELETE /v1/keys/{key}`, after whose 200 no try pays. The manual says so.
+
+## Tests
+
+In `UnpaidAnswersIT`, `aHeldTryDoesNotPayAfterAReadableButDifferentRetryWasCalledAMistake` and `twoHeldTriesOnOpenConnectionsDoNotPayAfterAMistake` are expected to fail. They have no proxy, and send each held try at the moment of its delivery. The second makes the same requests as `aTryThatArrivesAfterItsCopyWasCalledAMistakePaysOnlyIfItsCallerSendsItAgain`, which demands the payment.

@@ -28,6 +28,7 @@ import granary.gateway.api.PaymentRoutes;
 import granary.gateway.api.Receipts;
 import granary.gateway.api.RouteAllowances;
 import granary.gateway.api.RunRoutes;
+import granary.gateway.api.SigningProbe;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.StorageProbe;
 import granary.gateway.api.TransactionRoutes;
@@ -235,6 +236,9 @@ public final class Gateway implements AutoCloseable {
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client()),
                         StorageProbe.of(services),
+                        new SigningProbe(
+                                services.clientKey(),
+                                () -> !DiskReserve.of(config.data()).isUsedUp() && accessLog.takesSignatures()),
                         keyReadiness,
                         revocations),
                 new PaymentRoutes(services, credentials.wallet(), scales, credentials.routes()),

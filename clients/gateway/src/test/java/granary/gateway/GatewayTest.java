@@ -76,6 +76,7 @@ class GatewayTest extends SilentLedgerFixture {
         assertThat(statusFor("GET /v1/errors HTTP/1.1\r\nHost: evil.example:7400"))
                 .contains("421");
         assertThat(statusFor("GET / HTTP/1.1\r\nHost: 127.0.0.1.evil.example")).contains("421");
+        assertThat(statusFor("GET /v1/errors HTTP/1.0")).contains("200");
         assertThat(statusFor("GET /v1/errors HTTP/1.1\r\nHost: localhost:7400")).contains("200");
         assertThat(statusFor("GET /v1/errors HTTP/1.1\r\nHost: Ledger.example.org"))
                 .contains("200");

@@ -3,6 +3,7 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.GatewayCaller.Reply;
+import granary.client.keys.PaymentKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -154,19 +156,26 @@ class GatewayTokensIT extends GatewayFixture {
 
     @Test
     void nothingIsSignedThatCannotBeLogged() throws IOException {
+        gateway.delete("/v1/keys/vouched").ok();
         Path log = Files.createDirectories(network.dir().resolve("gateway/access/signatures"));
         Path away = Files.move(log, log.resolveSibling("away"));
         Files.createFile(log);
         try {
             gateway.signed(TRANSFERS, "unlogged", transfer(50, 51, "5")).join().problem("journal-failed");
             gateway.signed(SIGN, draftOf(move(50, 51, "5", "UNIT@0"))).problem("journal-failed");
+            gateway.getWithToken("/v1/keys/vouched?voucher=true").problem("journal-failed");
+            gateway.getWithToken("/v1/keys/vouched").ok();
+            awaitReadiness("cannot log");
         } finally {
             Files.delete(log);
             Files.move(away, log);
         }
 
+        awaitReadiness("\"ready\":true");
         gateway.signed(TRANSFERS, "unlogged", transfer(50, 51, "7")).join().ok();
         assertThat(gateway.balance(50)).isEqualTo("999993");
+        assertThat(gateway.get("/v1/keys/vouched?voucher=true").ok().has("voucher"))
+                .isTrue();
     }
 
     @Test
@@ -212,6 +221,15 @@ class GatewayTokensIT extends GatewayFixture {
                         .toList())
                 .hasSizeGreaterThan(200);
         assertThat(signaturesFor("busy")).containsAll(paid);
+    }
+
+    private void awaitReadiness(String words) {
+        Supplier<Duration> timeLeft = PaymentKeys.within(TIMEOUT);
+        while (!gateway.get("/ready").text().contains(words)) {
+            assertThat(timeLeft.get())
+                    .as("the time left for /ready to say " + words)
+                    .isPositive();
+        }
     }
 
     private static void awaitMore(Queue<Reply> replies) {

@@ -138,6 +138,20 @@ class HsmGatewayIT extends GatewayFixture {
         assertThat(balanceOf(payee)).isEqualTo(signed.size());
     }
 
+    /** B2252. */
+    @Test
+    void aGatewayIsNotReadyWhileItsMembersKeyCannotSign() throws IOException {
+        await(() -> caller.get("/ready").status() == 200);
+        hsm.begin(Fault.UNPLUGGED);
+        try {
+            await(() -> caller.get("/ready").text().contains("the member's key cannot sign"));
+            assertThat(caller.get("/ready").status()).isEqualTo(503);
+        } finally {
+            hsm.end(Fault.UNPLUGGED);
+        }
+        await(() -> caller.get("/ready").status() == 200);
+    }
+
     @Test
     void wrongPinEndsAGatewayWithTheCodeThatForbidsARestart() throws IOException {
         SoftHsm.writePrivate(hsm.pinFile(), "not-the-pin");

@@ -39,6 +39,7 @@ public final class AccessLog implements AutoCloseable {
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private final AtomicLong failures = new AtomicLong();
     private boolean closed;
+    private volatile boolean tookSignatures = true;
 
     private interface Write {
         void run() throws IOException;
@@ -52,7 +53,12 @@ public final class AccessLog implements AutoCloseable {
 
     /** Returns whether the line is on disk. If it is not, the signature must be thrown away. */
     public boolean signature(JsonNode line) {
-        return signatureLines.submit(bytesOf(line)).join();
+        return submitSignature(bytesOf(line));
+    }
+
+    /** After a failure this opens and syncs the file, without a line, to see whether it has been mended. */
+    public boolean takesSignatures() {
+        return tookSignatures || submitSignature(new byte[0]);
     }
 
     /** A request is served even if its line cannot be written, and the failure is counted. */
@@ -76,6 +82,12 @@ public final class AccessLog implements AutoCloseable {
         } finally {
             closing.writeLock().unlock();
         }
+    }
+
+    private boolean submitSignature(byte[] line) {
+        boolean written = signatureLines.submit(line).join();
+        tookSignatures = written;
+        return written;
     }
 
     private boolean writeSignatures(List<byte[]> lines) {

@@ -13,6 +13,9 @@ import java.util.function.LongSupplier;
 public final class DiskReserve {
     static final long RESERVE_BYTES = 2L << 30;
 
+    /** Less than this lasts for no more than a moment of payments. */
+    private static final long LEAST_BYTES = 1 << 20;
+
     private final LongSupplier freeBytes;
     private final Map<String, Long> stored = new HashMap<>();
 
@@ -27,6 +30,10 @@ public final class DiskReserve {
             long free = file.getUsableSpace();
             return free == 0 && file.getTotalSpace() == 0 ? Long.MAX_VALUE : free;
         });
+    }
+
+    public boolean isUsedUp() {
+        return freeBytes.getAsLong() < LEAST_BYTES;
     }
 
     /** Returns whether the caller may have this much more kept for ever, and if so counts it. */

@@ -42,6 +42,7 @@ public record AboutRoutes(
         Optional<Instant> certificateExpires,
         GatewayReadiness readiness,
         StorageProbe storage,
+        SigningProbe signing,
         KeyReadiness keys,
         Revocations revocations)
         implements RouteGroup {
@@ -82,6 +83,8 @@ public record AboutRoutes(
                         false,
                         GatewayReadiness.ANSWER_WITHIN.minus(call.elapsed()).toNanos(),
                         TimeUnit.NANOSECONDS);
+        CompletableFuture<Optional<String>> unsigned =
+                signing.check(GatewayReadiness.ANSWER_WITHIN.minus(call.elapsed()));
         if (services.keys().of(KeyLog.REQUESTS).progress().ready()) {
             refreshIdleLogs();
         }
@@ -92,6 +95,8 @@ public record AboutRoutes(
             throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
         } else if (!stored.join()) {
             throw Problem.UNANSWERED.because("too few storage nodes answer, so nothing can be paid");
+        } else if (unsigned.join().isPresent()) {
+            throw Problem.UNANSWERED.because(unsigned.join().orElseThrow());
         }
         call.answer(Json.object().put("ready", true));
     }
@@ -156,13 +161,20 @@ public record AboutRoutes(
         page.gauge(
                         "granary_gateway_ready",
                         "1 if it can pay, and its last check proved a fresh answer. Each scrape begins a check.")
-                .sample(obstacleToPaying().isEmpty() && readiness.wasReady() && !storage.wasShort() ? 1 : 0);
+                .sample(
+                        obstacleToPaying().isEmpty()
+                                        && readiness.wasReady()
+                                        && !storage.wasShort()
+                                        && !signing.hasFailed()
+                                ? 1
+                                : 0);
         page.gauge("granary_gateway_keys_read", "Uses of the member's payment keys that its cache has.")
                 .sample(progress.read());
         page.gauge("granary_gateway_keys_unread", "Uses of the member's payment keys that it has yet to read.")
                 .sample(progress.size() - progress.read());
         var _ = readiness.check();
         var _ = storage.check();
+        var _ = signing.check(Duration.ZERO);
         page.gauge("granary_gateway_certificate_expiry_seconds", "When its TLS certificate expires, if it has one.");
         certificateExpires.ifPresent(time -> page.seconds(time.toEpochMilli()));
         page.counter(

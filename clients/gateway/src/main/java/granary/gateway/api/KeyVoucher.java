@@ -9,6 +9,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Signable;
 import granary.protocol.transaction.TransactionKey;
+import java.util.List;
 import java.util.function.Supplier;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -54,6 +55,7 @@ final class KeyVoucher {
                             outcome.key().map(TransactionKey::bodyHash).orElse(Hash.ZERO)));
             Signature signature = TimedSigning.await(
                     TimedSigning.begin(() -> services.clientKey().sign(statement)), call::timeLeft);
+            call.logSignatures(List.of());
             json.putObject(PARAMETER)
                     .put("member", services.member())
                     .put("epoch", services.epoch().number())

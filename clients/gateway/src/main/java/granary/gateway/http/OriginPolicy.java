@@ -24,8 +24,8 @@ public record OriginPolicy(Set<String> names, Set<String> origins) {
         context.header("X-Content-Type-Options", "nosniff").header("Cache-Control", "no-store");
         String name = PORT.matcher(host(context)).replaceFirst("");
         // In DNS rebinding, a page points its own name at this address and counts as the same origin. The Host header
-        // still has that name.
-        if (!ADDRESS.matcher(name).matches() && !names.contains(name)) {
+        // still has that name. A browser always sends one, but a load balancer's probe in HTTP/1.0 may not.
+        if (context.header("Host") != null && !ADDRESS.matcher(name).matches() && !names.contains(name)) {
             throw Problem.WRONG_HOST.because("call it by its address, or add this name to 'names' in its settings");
         }
         if (isForeign(context)) {
