@@ -7,15 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.xipki.pkcs11.wrapper.PKCS11Constants;
 import org.xipki.pkcs11.wrapper.PKCS11Exception;
@@ -28,13 +28,16 @@ import org.xipki.pkcs11.wrapper.TokenException;
  * Native code cannot be interrupted, so the calls run on threads of their own.
  *
  * <p>Vendors differ in which error means what, so every error is handled alike: the library is initialized again, and
- * the call is made once more.
+ * the call is made once more. A call may never return, so one that is long overdue loses its place, and no restart waits for it.
  */
 final class Pkcs11Library {
     static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** Each thread has a session of its own, so that a device across a network is kept busy. */
-    private static final int THREADS = 8;
+    /** So many calls run at once, so that a device across a network is kept busy. */
+    private static final int PLACES = 8;
+
+    /** This bounds the threads that overdue calls keep. */
+    private static final int MAX_THREADS = 512;
 
     private static final String WRAPPER_FOLDER = "PKCS11_TEMP_DIR";
 
@@ -60,19 +63,20 @@ final class Pkcs11Library {
 
     private final Path path;
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS,
-            THREADS,
             0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            MAX_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
             Thread.ofPlatform().daemon().name("pkcs11-", 0).factory());
 
-    /** Calls take the read lock, and a restart of the library takes the write lock. */
-    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    /** A call takes one, and a restart of the library takes all. */
+    private final LapsingPermits places = new LapsingPermits(PLACES);
 
-    private @Nullable PKCS11Module module;
+    private final AtomicInteger running = new AtomicInteger();
+    private volatile @Nullable PKCS11Module module;
     private volatile @Nullable Start current;
-    private boolean ours;
+    private volatile boolean ours;
 
     private Pkcs11Library(Path path) {
         this.path = path;
@@ -88,68 +92,80 @@ final class Pkcs11Library {
 
     /** The call may be made twice, and may still be running after this method has timed out. */
     <T> T run(String subject, Duration timeout, NativeCall<T> call) {
-        var task = new FutureTask<>(() -> twice(call));
-        threads.execute(task);
         try {
-            return task.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            return twice(call, timeout);
         } catch (ExecutionException e) {
             if (e.getCause() instanceof RuntimeException own) {
                 throw own;
             }
             Throwable cause = e.getCause() == null ? e : e.getCause();
             throw new SignerUnavailableException(subject + " cannot be used: " + cause.getMessage(), cause);
-        } catch (TimeoutException e) {
+        } catch (TimeoutException | RejectedExecutionException e) {
             throw new SignerUnavailableException(subject + " gave no answer in " + timeout.toSeconds() + " s", e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new SignerUnavailableException("the wait for " + subject + " was interrupted", e);
-        } finally {
-            if (!task.isDone()) {
-                threads.remove(task);
-            }
         }
     }
 
-    private <T> T twice(NativeCall<T> call) throws TokenException, IOException {
+    private <T> T twice(NativeCall<T> call, Duration timeout)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        long beganNanos = System.nanoTime();
         Start tried = current;
         if (tried != null) {
             try {
-                return once(call);
-            } catch (TokenException e) {
+                return onThread(1, timeout, beganNanos, () -> once(call));
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof TokenException)) {
+                    throw e;
+                }
                 StaticLogger.info("starting {} again after: {}", path, e.getMessage());
             }
         }
-        startAfter(tried);
-        return once(call);
+        var _ = onThread(PLACES, timeout, beganNanos, () -> startAfter(tried));
+        return onThread(1, timeout, beganNanos, () -> once(call));
+    }
+
+    /** Each call that is stuck makes the next keep its place for longer, so that a long stall uses up the threads slowly. */
+    private <T> T onThread(int count, Duration timeout, long beganNanos, Callable<T> step)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        Runnable giveBack = places.take(
+                count,
+                timeout.minusNanos(System.nanoTime() - beganNanos),
+                timeout.multipliedBy(2).plusSeconds(running.get()));
+        return threads.submit(() -> {
+                    running.incrementAndGet();
+                    try {
+                        return step.call();
+                    } finally {
+                        running.decrementAndGet();
+                        giveBack.run();
+                    }
+                })
+                .get(timeout.toNanos() - (System.nanoTime() - beganNanos), TimeUnit.NANOSECONDS);
     }
 
     private <T> T once(NativeCall<T> call) throws TokenException {
-        lock.readLock().lock();
-        try {
-            Start start = current;
-            if (start == null) {
-                throw new TokenException("its library does not start");
-            }
-            return call.in(start);
-        } finally {
-            lock.readLock().unlock();
+        Start start = current;
+        if (start == null) {
+            throw new TokenException("its library does not start");
         }
+        return call.in(start);
     }
 
-    /** Of several calls that fail together, only the first starts the library again. */
+    /** Of several calls that fail together, only the first starts the library again. Returns whether this one did. */
     @SuppressWarnings("ReferenceEquality")
-    private void startAfter(@Nullable Start failed) throws TokenException, IOException {
-        lock.writeLock().lock();
-        try {
-            if (current == failed || current == null) {
-                current = null;
-                module = module == null ? load(path) : module;
-                restart(module);
-                current = new Start(module);
-            }
-        } finally {
-            lock.writeLock().unlock();
+    private boolean startAfter(@Nullable Start failed) throws TokenException, IOException {
+        if (current != failed && current != null) {
+            return false;
         }
+        current = null;
+        PKCS11Module known = module;
+        PKCS11Module loaded = known == null ? load(path) : known;
+        module = loaded;
+        restart(loaded);
+        current = new Start(loaded);
+        return true;
     }
 
     /**

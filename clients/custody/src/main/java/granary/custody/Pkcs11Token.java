@@ -10,11 +10,16 @@ import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKU_USER;
 
 import granary.custody.Pkcs11Library.Start;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.xipki.pkcs11.wrapper.PKCS11Exception;
 import org.xipki.pkcs11.wrapper.Session;
@@ -29,10 +34,19 @@ import org.xipki.pkcs11.wrapper.TokenInfo;
  */
 final class Pkcs11Token {
     private static final Map<String, Pkcs11Token> KNOWN = new ConcurrentHashMap<>();
+
+    /** Many URIs can name one token, so what is known of its PINs is kept by what it says of itself. */
+    private static final Map<List<String>, Device> DEVICES = new ConcurrentHashMap<>();
+
+    /** After this long, a login with a PIN that has been right is taken for stuck, and keeps no other waiting. */
+    private static final Duration STUCK_AFTER = Pkcs11Library.TIMEOUT.multipliedBy(2);
+
     private static final Set<Long> WRONG_PIN = Set.of(CKR_PIN_INCORRECT, CKR_PIN_INVALID, CKR_PIN_LEN_RANGE);
 
-    /** A session in which the user is logged in. Only one thread uses it. */
+    /** A session in which the user is logged in. Only one call at a time uses it. */
     record Login(Start start, Session session, Map<HsmKey, Long> handles) {}
+
+    private record Device(LapsingPermits turn, Set<String> accepted, Set<String> rejected) {}
 
     interface SessionCall<T> {
         T in(Login login) throws TokenException;
@@ -40,9 +54,8 @@ final class Pkcs11Token {
 
     private final Pkcs11Uri uri;
     private final SecretSource pins;
-    private final Map<Thread, Login> logins = new ConcurrentHashMap<>();
+    private final Queue<Login> idle = new ConcurrentLinkedQueue<>();
     private final Set<String> rejected = ConcurrentHashMap.newKeySet();
-    private final Object loggingIn = new Object();
     private @Nullable String pin;
 
     private Pkcs11Token(Pkcs11Uri uri) {
@@ -57,12 +70,16 @@ final class Pkcs11Token {
     <T> T use(SessionCall<T> call) {
         String secret = pin();
         return Pkcs11Library.at(uri.module()).run(uri.tokenName(), Pkcs11Library.TIMEOUT, start -> {
-            Login login = logins.get(Thread.currentThread());
-            if (login == null || !login.start().equals(start)) {
-                login = open(start, secret, false);
-                logins.put(Thread.currentThread(), login);
+            Login kept = idle.poll();
+            while (kept != null && !kept.start().equals(start)) {
+                kept = idle.poll();
             }
-            return call.in(login);
+            Login login = kept == null ? open(start, secret, false) : kept;
+            try {
+                return call.in(login);
+            } finally {
+                idle.add(login);
+            }
         });
     }
 
@@ -93,33 +110,55 @@ final class Pkcs11Token {
     }
 
     private Login open(Start start, String secret, boolean writing) throws TokenException {
-        Session session = find(start).openSession(writing);
+        Token token = find(start);
+        TokenInfo info = token.getTokenInfo();
+        Device device = DEVICES.computeIfAbsent(
+                List.of(info.getManufacturerID(), info.getSerialNumber(), info.getLabel()),
+                _ -> new Device(new LapsingPermits(1), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet()));
+        Runnable endTurn = takeTurn(device, secret);
         try {
-            logIn(session, secret);
-        } catch (KeyLockedException e) {
-            session.closeSession();
-            throw e;
+            Session session = token.openSession(writing);
+            try {
+                logIn(session, secret, device);
+            } catch (KeyLockedException e) {
+                session.closeSession();
+                throw e;
+            }
+            return new Login(start, session, new HashMap<>());
+        } finally {
+            endTurn.run();
         }
-        return new Login(start, session, new HashMap<>());
     }
 
     /** Threads log in one at a time, or each would spend a try on the same wrong PIN. */
-    private void logIn(Session session, String secret) throws PKCS11Exception {
-        synchronized (loggingIn) {
-            requireUntried(secret);
-            try {
-                session.login(CKU_USER, secret.toCharArray());
-            } catch (PKCS11Exception e) {
-                long error = e.getErrorCode();
-                if (WRONG_PIN.contains(error)) {
-                    rejected.add(secret);
-                    throw pins.wrongFor(uri.tokenName());
-                } else if (error == CKR_PIN_LOCKED || error == CKR_PIN_EXPIRED) {
-                    throw new KeyLockedException("%s is locked (%s). Its security officer must unlock it"
-                            .formatted(uri.tokenName(), e.getErrorName()));
-                } else if (error != CKR_USER_ALREADY_LOGGED_IN) {
-                    throw e;
-                }
+    private static Runnable takeTurn(Device device, String secret) throws TokenException {
+        try {
+            return device.turn.take(
+                    1,
+                    Pkcs11Library.TIMEOUT,
+                    device.accepted.contains(secret) ? STUCK_AFTER : ChronoUnit.CENTURIES.getDuration());
+        } catch (InterruptedException | TimeoutException _) {
+            throw new TokenException("an earlier login has not ended");
+        }
+    }
+
+    private void logIn(Session session, String secret, Device device) throws PKCS11Exception {
+        rejected.addAll(device.rejected);
+        requireUntried(secret);
+        try {
+            session.login(CKU_USER, secret.toCharArray());
+            device.accepted.add(secret);
+        } catch (PKCS11Exception e) {
+            long error = e.getErrorCode();
+            if (WRONG_PIN.contains(error)) {
+                rejected.add(secret);
+                device.rejected.add(secret);
+                throw pins.wrongFor(uri.tokenName());
+            } else if (error == CKR_PIN_LOCKED || error == CKR_PIN_EXPIRED) {
+                throw new KeyLockedException("%s is locked (%s). Its security officer must unlock it"
+                        .formatted(uri.tokenName(), e.getErrorName()));
+            } else if (error != CKR_USER_ALREADY_LOGGED_IN) {
+                throw e;
             }
         }
     }

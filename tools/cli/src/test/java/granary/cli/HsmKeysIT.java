@@ -2,9 +2,11 @@ package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import granary.cli.SoftHsm.Fault;
 import granary.cli.terminal.ExitCode;
+import granary.client.keys.PaymentKeys;
 import granary.custody.KeyFiles;
 import granary.custody.KeyLockedException;
 import granary.custody.KeyProtection;
@@ -16,9 +18,11 @@ import granary.protocol.genesis.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys in SoftHSM, with no network. */
 @Timeout(120)
@@ -121,6 +126,24 @@ class HsmKeysIT {
         assertThat(failuresOfManyCallers(key)).containsOnlyNulls();
     }
 
+    /** B2256. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sign", "login"})
+    void aCallThatNeverReturnsCostsOnlyTime(String call) throws IOException {
+        StoredKey key = newKey();
+        hsm.stickAt(call);
+        hsm.begin(Fault.RESTARTED);
+        assertThatThrownBy(key::check).hasMessageContaining("gave no answer");
+
+        hsm.begin(Fault.RESTARTED);
+
+        Supplier<Duration> timeLeft = PaymentKeys.within(Duration.ofMinutes(1));
+        while (catchThrowable(key::check) != null) {
+            assertThat(timeLeft.get()).as("the time left to sign again").isPositive();
+        }
+        assertThat(failuresOfManyCallers(key)).containsOnlyNulls();
+    }
+
     @Test
     void restartCostsNoCallerAnError() throws IOException {
         StoredKey key = newKey();
@@ -150,6 +173,9 @@ class HsmKeysIT {
                         .get("reason")
                         .asString())
                 .isEqualTo("signer-unavailable");
+        Path respelt = dir.resolve("b.key");
+        SoftHsm.writePrivate(respelt, Files.readString(file).replace("pin-source=file:", "pin-source="));
+        assertThatThrownBy(KeyFiles.read(respelt)::check).hasMessageContaining("is wrong");
         assertThat(hsm.logins()).isEqualTo(before + 1);
 
         SoftHsm.writePrivate(otherPin, SoftHsm.PIN);

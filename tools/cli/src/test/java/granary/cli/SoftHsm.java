@@ -73,6 +73,11 @@ final class SoftHsm {
         Files.deleteIfExists(fileOf(fault));
     }
 
+    /** The next {@code login} or {@code sign} never returns. */
+    void stickAt(String call) throws IOException {
+        Files.writeString(dir.resolve("stuck-" + call), "");
+    }
+
     boolean has(Fault fault) {
         return Files.exists(fileOf(fault));
     }

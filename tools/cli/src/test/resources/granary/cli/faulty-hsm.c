@@ -26,6 +26,11 @@ static int is_lost(void) {
     return lost;
 }
 
+/* The one call that takes this file away never returns. */
+static void stick_at(const char *file) {
+    if (unlink(file) == 0) for (;;) pause();
+}
+
 static CK_RV initialize(void *arguments) {
     setenv("SOFTHSM2_CONF", FOLDER "/softhsm2.conf", 1);
     lost = 0;
@@ -40,12 +45,18 @@ static CK_RV list_slots(CK_BBOOL present, CK_SLOT_ID *slots, CK_ULONG *count) {
 
 /* Each try adds a byte to the file "logins". */
 static CK_RV login(CK_SESSION_HANDLE session, CK_USER_TYPE user, CK_UTF8CHAR *pin, CK_ULONG length) {
+    stick_at(FOLDER "/stuck-login");
     int logins = open(FOLDER "/logins", O_WRONLY | O_CREAT | O_APPEND, 0600);
     if (write(logins, ".", 1) != 1 || close(logins) != 0) return CKR_GENERAL_ERROR;
     return IS("locked") ? CKR_PIN_LOCKED : real->C_Login(session, user, pin, length);
 }
 
+static CK_RV begin_signing(CK_SESSION_HANDLE session, CK_MECHANISM *mechanism, CK_OBJECT_HANDLE key) {
+    return is_lost() ? CKR_DEVICE_REMOVED : real->C_SignInit(session, mechanism, key);
+}
+
 static CK_RV sign(CK_SESSION_HANDLE session, CK_BYTE *data, CK_ULONG length, CK_BYTE *signature, CK_ULONG *size) {
+    stick_at(FOLDER "/stuck-sign");
     if (is_lost()) return CKR_DEVICE_REMOVED;
     if (IS("locked")) return CKR_USER_NOT_LOGGED_IN;
     CK_RV result = real->C_Sign(session, data, length, signature, size);
@@ -65,6 +76,7 @@ CK_RV C_GetFunctionList(CK_FUNCTION_LIST **list) {
     faulty.C_Initialize = initialize;
     faulty.C_GetSlotList = list_slots;
     faulty.C_Login = login;
+    faulty.C_SignInit = begin_signing;
     faulty.C_Sign = sign;
     *list = &faulty;
     return CKR_OK;
