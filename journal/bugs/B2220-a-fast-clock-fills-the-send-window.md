@@ -28,4 +28,4 @@ Twice a reservation's depth can be in flight. A new client that begins with more
 
 ## Test
 
-`WrongClocksTest.earlyTransactionsKeepNoTimelyOneWaiting` failed without the fix, for a client that had seen a seal and for one that had not. A first version moved transactions into the window by timers, so a new client sent both rooms' worth, which `FailOverTest.backlogWaitsInTheClient` caught.
+`WrongClocksTest.earlyTransactionsKeepNoTimelyOneWaiting` failed without the fix, for a client that had seen a seal and for one that had not. A first version let the second room exceed a block's weight, which `FailOverTest.backlogWaitsInTheClient` caught.

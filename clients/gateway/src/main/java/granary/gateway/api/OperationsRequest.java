@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.client.keys.TimedSigning;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
@@ -94,7 +95,8 @@ final class OperationsRequest implements PaymentRequest {
                 ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(stamp.claim(), guards))
                 : Optional.of(stamp.claim());
         return claim.map(draft.body()::withClaim)
-                .map(body -> Transaction.signTogether(means.genesis(), List.of(body), signers)
+                .map(body -> Transaction.signTogether(
+                                means.genesis(), List.of(body), TimedSigning.within(signers, call::timeLeft))
                         .getFirst());
     }
 

@@ -1,5 +1,6 @@
 package granary.client.interbank;
 
+import granary.client.keys.TimedSigning;
 import granary.client.sign.SharedSigning;
 import granary.client.sign.Wallet;
 import granary.client.trade.ProofBundle;
@@ -142,7 +143,8 @@ public final class PaymentRouter {
         long endNanos = System.nanoTime() + maxWait().toNanos();
         Supplier<Duration> left =
                 () -> Collections.min(List.of(timeLeft.get(), Duration.ofNanos(endNanos - System.nanoTime())));
-        Supplier<List<Transaction>> signing = () -> signWithOwnersKeys(bodies, payersOf, left);
+        Supplier<List<Transaction>> signing =
+                () -> signWithOwnersKeys(bodies, body -> TimedSigning.within(payersOf.apply(body), timeLeft), left);
         if (bodies.size() > MAX_WITHOUT_TURN) {
             for (RouteGateway owner : ownersOf(bodies)) {
                 Supplier<List<Transaction>> inner = signing;

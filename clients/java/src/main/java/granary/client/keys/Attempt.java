@@ -10,6 +10,7 @@ import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,10 +36,18 @@ public final class Attempt {
     private final List<PaymentKey> keys;
     private final List<Integer> open;
     private final Map<Integer, Answer> previous;
+    private final Supplier<Duration> timeLeft;
     private final Set<Integer> left = ConcurrentHashMap.newKeySet();
     private final Set<Integer> deferred = ConcurrentHashMap.newKeySet();
 
-    Attempt(Claimant claimant, KeyView view, List<PaymentKey> keys, List<Integer> open, Map<Integer, Answer> previous) {
+    Attempt(
+            Claimant claimant,
+            KeyView view,
+            List<PaymentKey> keys,
+            List<Integer> open,
+            Map<Integer, Answer> previous,
+            Supplier<Duration> timeLeft) {
+        this.timeLeft = timeLeft;
         this.claimant = claimant;
         this.view = view;
         this.keys = keys;
@@ -133,6 +143,7 @@ public final class Attempt {
     }
 
     public List<Transaction> signNotes(List<TransactionBody> notes) {
-        return SharedSigning.signGroups(claimant.genesis(), notes, _ -> "", _ -> List.of(claimant.memberKey()));
+        return SharedSigning.signGroups(
+                claimant.genesis(), notes, _ -> "", _ -> List.of(TimedSigning.within(claimant.memberKey(), timeLeft)));
     }
 }

@@ -86,7 +86,7 @@ final class KeyedCall {
                     break;
                 }
                 neededHeight = view.height() + 1;
-                attempt(new Attempt(claimant, view, keys, open(), previous), sign);
+                attempt(new Attempt(claimant, view, keys, open(), previous, timeLeft), sign);
             }
         } catch (TradeException e) {
             if (!sentAny || e.reason() != TradeException.Reason.UNANSWERED) {
@@ -115,13 +115,11 @@ final class KeyedCall {
             return;
         }
         left.addAll(attempt.left());
-        if (signed.isEmpty() && open().isEmpty()) {
+        if (signed.isEmpty() && open().stream().allMatch(attempt::defers)) {
             return;
         }
         List<Sent> sent = withClaimsSigned(attempt, signed);
-        if (!timeLeft.get().isPositive()) {
-            throw TimedSigning.late();
-        }
+        TimedSigning.requireTime(timeLeft);
         sentAny = true;
         for (Sent one : sent) {
             answers.set(one.index(), new KeyAnswer.Unknown(Optional.of(one.transaction())));
@@ -172,7 +170,10 @@ final class KeyedCall {
         Iterator<Authorisation> authorisations = signed.stream()
                 .map(transaction -> transaction.key().bodyHash())
                 .gather(Gatherers.windowFixed(claimsPerSignature(signed)))
-                .flatMap(hashes -> Authorisation.signClaims(claimant.genesis(), claimant.memberKey(), hashes).stream())
+                .flatMap(
+                        hashes -> Authorisation.signClaims(
+                                claimant.genesis(), TimedSigning.within(claimant.memberKey(), timeLeft), hashes)
+                                .stream())
                 .toList()
                 .iterator();
         return signed.stream()

@@ -1,7 +1,11 @@
 package granary.client.keys;
 
 import granary.client.trade.TradeException;
+import granary.protocol.crypto.PublicKey;
+import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +32,33 @@ public final class TimedSigning {
         }
     }
 
-    static TradeException late() {
+    /** Returns a signer that begins no signature after the deadline, and waits for none beyond it. */
+    public static Signer within(Signer signer, Supplier<Duration> timeLeft) {
+        return new Signer() {
+            @Override
+            public PublicKey publicKey() {
+                return signer.publicKey();
+            }
+
+            @Override
+            public Signature sign(byte[] message) {
+                requireTime(timeLeft);
+                return await(begin(() -> signer.sign(message)), timeLeft);
+            }
+        };
+    }
+
+    public static List<Signer> within(List<Signer> signers, Supplier<Duration> timeLeft) {
+        return signers.stream().map(signer -> within(signer, timeLeft)).toList();
+    }
+
+    static void requireTime(Supplier<Duration> timeLeft) {
+        if (!timeLeft.get().isPositive()) {
+            throw late();
+        }
+    }
+
+    private static TradeException late() {
         return new TradeException(TradeException.Reason.UNANSWERED, "the time ran out before this attempt was signed");
     }
 }

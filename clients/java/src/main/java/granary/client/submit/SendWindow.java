@@ -85,7 +85,7 @@ public final class SendWindow {
 
     /** Transactions that may be too early to run have a reservation's depth of their own, which does not count in the window. */
     boolean hasRoomBeside() {
-        return weightBeside < reserved;
+        return weightBeside < Math.min(widest, reserved);
     }
 
     void countBeside(int change) {

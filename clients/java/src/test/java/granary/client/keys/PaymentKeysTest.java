@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -219,6 +220,49 @@ class PaymentKeysTest {
 
             assertThat(((KeyAnswer.Used) payer.cancel("a", Duration.ofMinutes(2))).paid())
                     .isFalse();
+        }
+    }
+
+    /** B2257. The first signature takes all the time. */
+    @Test
+    void nothingMoreIsSignedOnceTheTimeIsUp() {
+        var signatures = new AtomicInteger();
+        Signer slow = new Signer() {
+            @Override
+            public PublicKey publicKey() {
+                return MEMBER.publicKey();
+            }
+
+            @Override
+            public Signature sign(byte[] message) {
+                signatures.incrementAndGet();
+                return MEMBER.sign(message);
+            }
+        };
+        List<KeyedNote> notes =
+                keys(0, 1000).stream().map(KeyedNote::cancelling).toList();
+        try (var payer = PaymentKeys.open(folder, ledger, new Claimant(GENESIS, 0, slow, SECRET, KeyLog.REQUESTS))) {
+            assertThatThrownBy(() -> payer.write(notes, () -> Duration.ofMinutes(signatures.get() == 0 ? 2 : 0)))
+                    .isInstanceOf(TradeException.class);
+        }
+
+        assertThat(signatures).hasValue(1);
+    }
+
+    /** B2258. */
+    @Test
+    void anAttemptMayOnlyLeaveAndDefer() {
+        try (var payer = open("cache")) {
+            List<KeyAnswer> answers = payer.use(keys(0, 2), patience(), attempt -> {
+                if (attempt.open().size() == 1) {
+                    return List.of(transfer(attempt, attempt.claim(1, CONTENT)));
+                }
+                attempt.leave(0);
+                attempt.defer(1);
+                return List.of();
+            });
+
+            assertThat(answers).hasExactlyElementsOfTypes(KeyAnswer.Unknown.class, KeyAnswer.Used.class);
         }
     }
 
