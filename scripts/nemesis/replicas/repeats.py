@@ -21,6 +21,8 @@ class Repeats:
             body = body[:-20] if isinstance(body, str) else body | {"colour": "red"}
         status, answer = gateway.http(f"{path}?{'wiat' if how == 'option' else 'wait'}=2", body, key, token="mistyped" if how == "token" else True, timeout=12)
         rows, answer = subject.read(answer)
+        if how == "body" and answer.get("code") == "key-reused":
+            rows = []  # That is true of the spoiled body, and says nothing of the one that paid.
         self.payers.note(subject, rows, answer, action="pay", variant=variant, via=gateway.folder.name, sent=sent, floor=0, status=status,
                          final=status != 202 and answer.get("retry") != "same", spoiled=how)
 
