@@ -30,16 +30,22 @@ def betray(network, nemesis, payers):
         when, since = f"after all of {layer} told {sorted(set(lies.values()))}", time.time()
         if layer == "ordering":
             payers.within_patience(f"a new payment is saved, or a fork is noticed, {when}", lambda: payers.newest_saved > since or has_forked())
+            # A payment may be saved on one branch before any node has seen the other. No node gets past a fork without its alarm.
+            saved = max(heights())
+            payers.within_patience(f"every node goes on, or a fork is noticed, {when}", lambda: has_forked() or min(heights()) > saved)
             if has_forked():
                 recover_from_fork()
         payers.expect_progress(when)
+
+    def heights() -> list[int]:
+        return [node.get("height") or 0 for node in network.granary("status")[1]["nodes"]]
 
     def has_forked() -> bool:
         return any(network.metrics_by_label(node, "alarms_total")["fork"] for node in network.nodes)
 
     def recover_from_fork() -> None:
         """Orderers that all lie can finalize two branches, which may halt the ledger (P84)."""
-        payers.step("the fork left evidence", "fork" in [it["kind"] for it in network.granary("evidence")[1]["evidence"]], True)
+        payers.within_patience("the fork leaves evidence", lambda: "fork" in [it["kind"] for it in network.granary("evidence")[1]["evidence"]])
         payers.step("amend --recover", network.granary("amend", "--recover")[0], 0)
 
     def executors_that_count(count):
