@@ -119,6 +119,20 @@ class ExitCodeTest {
     }
 
     @Test
+    void aJvmThatRunsOutOfHeapEndsAtOnceAndSaysWhy() throws IOException, InterruptedException {
+        Path large = Files.write(dir.resolve("large.json"), new byte[64 << 20]);
+
+        assertThat(launch(
+                        System.getProperty("java.class.path"),
+                        "-Xmx32m",
+                        "verify --json --genesis %s %s".formatted(large, large)))
+                .isEqualTo(ExitCode.UNKNOWN);
+
+        assertThat(dir.resolve("answer"))
+                .hasContent("{\"error\":\"Java ran out of memory\",\"retry\":\"after-correction\"}");
+    }
+
+    @Test
     void anErrorOfTheJvmIsNoRefusal() throws IOException, InterruptedException {
         String withoutALibrary = Stream.of(System.getProperty("java.class.path").split(":"))
                 .filter(entry -> !entry.contains("jackson"))
