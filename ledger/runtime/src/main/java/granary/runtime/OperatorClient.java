@@ -85,6 +85,13 @@ public final class OperatorClient implements AutoCloseable {
         return requester.directory();
     }
 
+    /** Whether a node has named a directory that the client has yet to fetch. */
+    public CompletableFuture<Boolean> awaitsNews(Duration timeout) {
+        var answer = new CompletableFuture<Boolean>();
+        requester.post(machine -> answer.complete(machine.host.membership().awaitsNews()));
+        return answer.completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
     /**
      * Submits an amendment to one node, with its newcomers' addresses. The answer is empty if the amendment is now pending there.
      * If it has too few signatures, the node remembers it, and adds them to those that other members submit.

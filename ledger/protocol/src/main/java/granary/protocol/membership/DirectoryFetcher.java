@@ -97,6 +97,10 @@ final class DirectoryFetcher {
         }
     }
 
+    boolean awaitsNews() {
+        return notices.entrySet().stream().anyMatch(told -> mayHaveNews(told.getKey(), told.getValue()));
+    }
+
     void onPage(Peer sender, DirectoryPage page) {
         if (!asked.remove(sender)) {
             host.network().unwanted(sender);

@@ -99,6 +99,11 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     }
 
     @Override
+    public final boolean awaitsNews() {
+        return fetcher.awaitsNews() || !newest.hash().equals(directory().hash());
+    }
+
+    @Override
     public final Optional<Amendment> pending() {
         return directory()
                 .amendment()

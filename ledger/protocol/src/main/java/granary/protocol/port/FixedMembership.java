@@ -20,6 +20,11 @@ public record FixedMembership(Epoch epoch, Clock clock) implements Membership {
     }
 
     @Override
+    public boolean awaitsNews() {
+        return false;
+    }
+
+    @Override
     public void finalized(Block opening, VoteCertificate finalization) {}
 
     @Override

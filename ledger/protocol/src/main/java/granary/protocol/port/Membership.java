@@ -19,6 +19,9 @@ public interface Membership {
     /** The amendment that has passed every check, unless its deadline has passed by this machine's clock. */
     Optional<Amendment> pending();
 
+    /** Whether a linked peer has named a directory that has yet to be fetched and stored. A liar can keep this true. */
+    boolean awaitsNews();
+
     /** Returns what an opening block of that time needs, if its nodes have signed <i>ready</i> for that minute. */
     Optional<Enactment> enactable(long blockTimeMillis);
 

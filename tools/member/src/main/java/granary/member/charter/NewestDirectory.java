@@ -13,7 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** Waits until a client that has just connected has learnt what the nodes know of epochs. */
+/** Waits until a client that has just connected has learnt what the nodes know of epochs and addresses. */
 public final class NewestDirectory {
     /** A node's claim to know more is not verified, so it is waited for only this long. */
     private static final Duration TIME_TO_FETCH = Duration.ofSeconds(5);
@@ -36,6 +36,8 @@ public final class NewestDirectory {
                                 .count()
                         > known.ordering().faults(),
                 timeout);
+        // A status says nothing of addresses. A node's notice does, and comes before it.
+        await(() -> !operator.awaitsNews(timeout).join(), timeout);
         return told.isEmpty() ? Optional.empty() : Optional.of(inLineWith(told.values(), operator));
     }
 
