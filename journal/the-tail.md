@@ -91,4 +91,14 @@ So the later rows say little about their own faults. While a quarter of the node
 Storage took 12.2 cores, where it takes 4.4 at that rate without faults, and an executor needed 558 ms to fetch and check a batch, where it needs 16. We have no profile. The suspects are the holders' repair,
 which reads twenty pieces for each that it missed, and 104 cold JVMs in 72 s.
 
+**Own lanes do not outlast a backlog,** at least in the simulator. At full size, with shared cores and a weight of 16, all holders were paused:
+
+| Cores | Offered a second | Pause | Saved a second in own lanes | Back on the shortcut |
+|---|---:|---|---:|---|
+| 32 | 48,000 | 3 s | 53,000 to 61,000 | Within 2 s of the backlog's end, 23 s after the pause |
+| 19 | 15,000 | 1.5 s | 17,000 to 23,000 | Within 2 s of the backlog's end, 9 s after the pause |
+| 16 | 15,000 | 1.5 s | about 15,500 | Not within 58 s. But the shortcut had fallen behind before the pause, at 13,500, so the overload had not ended |
+
+The real drill was not run again.
+
 A question for separate machines: does the drill meet its target when a node that starts or repairs takes no processor from the others?

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * One seed's run: a period of random faults, and then a quiet period in which the ledger must finish all that it was
- * given. One run in three ends in a {@link ForkStorm}.
+ * given. It may end in a {@link ForkStorm} or a {@link RestoreStorm}.
  */
 public final class ChaosRun {
     /** For each step of the recovery. That is three times the longest in 600 seeds. */
@@ -54,8 +54,8 @@ public final class ChaosRun {
     /** Apart from the seeds that tests fix for other faults, three in five have short volumes, and faults in their files. */
     static final long FIRST_SEED_WITH_SHORT_VOLUMES = 301;
 
-    /** Above the seeds that tests fix for other faults, one in three of the runs with no fork storm ends in a {@link RestoreStorm}. */
-    static final long FIRST_SEED_WITH_RESTORE_STORMS = 2001;
+    /** Above the seeds that tests fix for other faults, two in seven end in a {@link RestoreStorm}. */
+    static final long FIRST_SEED_WITH_RESTORE_STORMS = 2002;
 
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
@@ -143,12 +143,12 @@ public final class ChaosRun {
         try {
             rage();
             long savedHeight = recover(breakForGood());
-            if (world.random().nextInt(3) == 0) {
+            if (seed >= FIRST_SEED_WITH_RESTORE_STORMS && seed % 7 < 2) {
+                revivals.forEach(Runnable::run);
+                new RestoreStorm(chaos, this::saveOneMore).run(seed % 7 == 1);
+            } else if (world.random().nextInt(3) == 0) {
                 revivals.forEach(Runnable::run);
                 new ForkStorm(chaos, savedHeight, this::saveOneMore).run();
-            } else if (seed >= FIRST_SEED_WITH_RESTORE_STORMS && world.random().nextInt(3) == 0) {
-                revivals.forEach(Runnable::run);
-                new RestoreStorm(chaos, this::saveOneMore).run();
             }
         } catch (Violation | RuntimeException e) {
             failure = e;

@@ -33,7 +33,7 @@ final class RestoreStorm {
         random = chaos.random();
     }
 
-    void run() {
+    void run(boolean forks) {
         List<SimNode> sound = world.nodes().stream().filter(SimNode::isHonest).toList();
         ledger.awaitReady(sound);
         var backups = new LinkedHashMap<SimNode, SimDisk.Copy>();
@@ -47,7 +47,7 @@ final class RestoreStorm {
                 .toList();
         ledger.checkers().chain().allowRecoveries();
         chaos.workload().start(200);
-        if (random.nextBoolean()) {
+        if (forks) {
             forkBelowTheBase();
         }
         var recovery = new SimRecovery(world, 1);
