@@ -179,13 +179,13 @@ abstract class RacingRuns {
 
     @Test
     void aFileThatWasNeverTriedIsAnEditOnlyIfItWasSavedLater() throws IOException {
-        Path old = save("never.csv", 243, 244, 245);
-        payAnew("never", 243, 244).done();
+        Path old = save("untried.csv", 243, 244, 245);
+        payAnew("untried", 243, 244).done();
 
-        granary.run("pay %s --run never", old).wasStoppedInDoubt("was saved before");
-        granary.run("pay %s --run never", old).wasStoppedInDoubt("was saved before");
+        granary.run("pay %s --run untried", old).wasStoppedInDoubt("was saved before");
+        granary.run("pay %s --run untried", old).wasStoppedInDoubt("was saved before");
         assertThat(gains(245)).containsExactly(0L);
-        payAnew("never", 243, 244, 245).done();
+        payAnew("untried", 243, 244, 245).done();
         assertThat(gains(244, 245)).containsExactly(5L, 5L);
     }
 
