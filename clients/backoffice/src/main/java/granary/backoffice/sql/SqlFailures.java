@@ -5,6 +5,7 @@ import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.util.PSQLException;
 
@@ -23,11 +24,19 @@ final class SqlFailures {
     /** The driver's state for a broken connection. With no cause, it is for a certificate that names another host. */
     private static final String FAILED = "08006";
 
+    /** PgBouncer has this one state for its refusals and its outages, so only the words tell them apart. */
+    private static final String FROM_A_POOLER = "08P01";
+
+    private static final Pattern POOLERS_REFUSAL = Pattern.compile(
+            "authentication failed|no such (user|database)|login rejected|SSL required|unsupported startup parameter");
+
     private SqlFailures() {}
 
     static boolean passes(SQLException failure) {
         String state = String.valueOf(failure.getSQLState());
         boolean isMistake = state.equals(REJECTED)
+                || (state.equals(FROM_A_POOLER)
+                        && POOLERS_REFUSAL.matcher(inWords(failure)).find())
                 || (state.equals(FAILED) && failure.getCause() == null && !isFromServer(failure))
                 || causesOf(failure)
                         .anyMatch(cause ->
