@@ -45,7 +45,7 @@ record ExecutorMemory(Directory directory, long machineMib, int processors) {
                 // A heap that grows moves its young regions to fresh pages each time, so it starts at what an honest
                 // peak fills.
                 "-Xms" + usualMib + "m",
-                "-Xmx" + most().mebibytes() + "m"));
+                "-Xmx" + Math.min(most().mebibytes(), sharedLimitMib()) + "m"));
         if (isLarge() && executors * usualMib <= machineMib * 2 / 5) {
             flags.add(TOUCH_AT_START);
         }
@@ -73,6 +73,16 @@ record ExecutorMemory(Directory directory, long machineMib, int processors) {
     private List<String> collectorFlags() {
         int regionMib = Math.min(32, Integer.highestOneBit(epoch().capacity().scaled(15)));
         return List.of("-XX:+UseG1GC", "-XX:MaxTenuringThreshold=1", "-XX:G1HeapRegionSize=" + regionMib + "m");
+    }
+
+    /** A trial never fills its heap, which may exceed a small machine. But a charter far beyond that must find no executor ready. */
+    private long sharedLimitMib() {
+        return Math.max(
+                machineMib,
+                2
+                        * HeapRequirement.atMost(epoch(), epoch().terms())
+                                .withRoomFor(SPARE_MEMBERS)
+                                .mebibytes());
     }
 
     private boolean isLarge() {
