@@ -1396,6 +1396,10 @@ Models that wrote none of the changes read them. Those that are not listed were 
 These await a second reader:
 
 - Nemesis takes `look-up` for a reused key, and for a bad bulk whose note was not saved in time. It still demands that the request never ran. It ends a `transfer` that exits with 3 for a proven conflict. Both answers changed with B2032 and B2037, and the old checks failed on them.
+- That left nothing that demanded `corrected` of a bad bulk. Now only `corrected` ends one, and `look-up` has it sent again, as `same` always did. After the faults, four new ones must get `corrected` and no `look-up`.
+- The traitors' drill waits until every node has passed the saved payment or one has raised the alarm, and then waits for the evidence. It passed with seed 90109, which forked, and with seed 3, which did not.
+- *ready-is-whole* reads the packs with a reader of its own, and demands a piece that leads to the root of each batch that the chain names. A node with an `unsalvaged-0` still counts as faulty.
+- `OldPayersIT`'s cases moved unchanged to `OldPayers`, which `CharteredLedgerIT` shares. The runbooks' new steps have a time limit of their own, so each page keeps the one that it had.
 - `EpochLinksTest`'s charter lapses in a day, since B2007 refuses one that never does. TypeScript's `replacement.test.ts` expects B2204's exit code.
 - The fuzzer's recording makes four messages by hand that its run no longer happens to supply.
 - `BankFilesIT`'s `aRejectionStandsWhenItsCauseHasGone` uses `AM04`, since a missing IBAN is no longer final.

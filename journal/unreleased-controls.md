@@ -11,7 +11,7 @@ CI refused the work that followed `936464d3`, because of [B2150](bugs/B2150-warm
 
 ## Findings that hold without it
 
-- Nemesis's *ready-is-whole* counts packs and trusts their checksums, so a sound pack with a piece missing would pass. That is weaker than it once was, and is not mended.
+- Nemesis's *ready-is-whole* counted packs and trusted their checksums, so a sound pack with a piece missing would have passed. It has since been made to check each piece.
 - `InterruptedRecoveryTest`'s replacements were read case by case, and accepted. Two of its cases swapped real files, which no replacement does. `RestoredFolderReportTest` tested a report that is gone.
 - Executors paused for up to 2 s, together, while their heaps grew. Starting with the whole heap ended that.
 - Seed 2000395 of the size `mixed` enacted no amendment within a minute. That was not traced, and looks like B2151.
