@@ -106,6 +106,13 @@ class GatewayTokensIT extends GatewayFixture {
                 .isEqualTo("30");
         GatewayCaller stranger = callerWith("stranger --accounts 22");
         stranger.getWithToken("/v1/holds/" + hold).problem("not-granted");
+        GatewayCaller prying = callerWith("prying --may sign --accounts 22");
+        assertThat(List.of(
+                        prying.operate(release),
+                        prying.operate(post.formatted(hold, "1")),
+                        stranger.signed("/v1/drafts", "{'operations': [" + release + "]}")))
+                .map(reply -> reply.problem("not-granted").get("detail").stringValue())
+                .containsOnly("this token is for none of that hold's accounts");
         stranger.getWithToken("/v1/accounts/21/receipts/0").problem("not-granted");
     }
 

@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -159,6 +160,11 @@ class SpoiledRepeatsIT extends GatewayFixture {
         Process skewed = launch(clock, "gateway run --listen " + url.getAuthority());
         try (GatewayCaller caller = callerOnceListening(skewed, url)) {
             repeatRequests(caller, "?wait=5", UnaryOperator.identity());
+            Instant founded = Instant.ofEpochMilli(network.genesis().createdMillis());
+            assertThat(caller.get("/v1/accounts/0/statement?wait=5&from=" + founded)
+                            .status())
+                    .as("a period that has begun by the ledger's time")
+                    .isIn(200, 503);
         } finally {
             skewed.descendants().forEach(ProcessHandle::destroyForcibly);
             skewed.waitFor();

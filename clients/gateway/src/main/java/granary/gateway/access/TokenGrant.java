@@ -6,6 +6,7 @@ import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
+import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
@@ -51,6 +52,14 @@ public record TokenGrant(Permission right, Set<Long> accounts, Map<AssetId, BigD
             case KeyLogHead _ -> accounts.isEmpty();
             case Asset _, MemberBook _, Catalogue _ -> true;
         });
+    }
+
+    /** Any later error about a hold would name its parties, so this comes as soon as its proof is read. */
+    public RecordProof requireNoOthersHold(RecordProof proof) {
+        if (proof.key() instanceof RecordKey.OfHold && proof.record().isPresent() && !mayRead(proof)) {
+            throw new NotGrantedException("this token is for none of that hold's accounts");
+        }
+        return proof;
     }
 
     public void requireAccount(long account) {

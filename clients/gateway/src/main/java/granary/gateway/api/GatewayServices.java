@@ -41,7 +41,8 @@ public record GatewayServices(
     }
 
     ProofBundle proofBundle(ApiCall call) {
-        return ProofBundle.from(genesis(), client, call::timeLeft);
+        ProofBundle whole = ProofBundle.from(genesis(), client, call::timeLeft);
+        return new ProofBundle(genesis(), whole::epoch, key -> call.grant().requireNoOthersHold(whole.proofOf(key)));
     }
 
     int memberNumbered(long number) {

@@ -139,8 +139,13 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 .map(time -> ApiCall.millis("from", time, StatementFile::boundMillis))
                 .orElse(beginningMillis);
         String format = call.choice("format", "json", "csv", "camt.053");
-        if (fromMillis < 0 || fromMillis >= toMillis || fromMillis > System.currentTimeMillis()) {
-            throw Problem.BAD_REQUEST.because("'from' must lie after 1970, before 'to', and not in the future");
+        if (fromMillis < 0 || fromMillis >= toMillis) {
+            throw Problem.BAD_REQUEST.because("'from' must lie after 1970, and before 'to'");
+        }
+        // The gateway's clock may be slow, and the ledger's time is old after a halt.
+        long sealedMillis = requireExists(call, number).proof().seal().timeMillis();
+        if (fromMillis > Math.max(sealedMillis + 1, System.currentTimeMillis())) {
+            throw Problem.BAD_REQUEST.because("'from' must not lie in the future");
         }
         AccountStatement statement = statement(call, number, fromMillis, toMillis);
         services.reads().shown(statement.height());
@@ -159,7 +164,6 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
 
     private AccountStatement statement(ApiCall call, long number, long fromMillis, long toMillis)
             throws InterruptedException {
-        requireExists(call, number);
         if (services.client()
                         .statement(number, fromMillis, toMillis, MAX_STATEMENT_ENTRIES, call.timeLeft())
                         .join()
@@ -175,7 +179,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         long number = call.pathNumber("number");
         long sequence = call.pathNumber("sequence");
         call.grant().requireAccount(number);
-        requireExists(call, number);
+        var _ = requireExists(call, number);
         PaymentFile file = PaymentFile.fetch(services.client(), number, sequence, call::timeLeft)
                 .orElseThrow(() ->
                         Problem.NOT_FOUND.because("account %d has no entry of a transaction with the sequence number %d"
@@ -190,12 +194,13 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
      * Throws unless the account exists. The read also raises the client's floor to the caller's, if the ledger has
      * reached it.
      */
-    private void requireExists(ApiCall call, long number) throws InterruptedException {
+    private AccountReading requireExists(ApiCall call, long number) throws InterruptedException {
         AccountReading account =
                 services.reads().fresh(call, left -> services.client().account(number, left), AccountReading::height);
         if (account.account().isEmpty()) {
             throw Problem.NOT_FOUND.because("there is no account " + number).withAbsence(account.proof(), call.grant());
         }
+        return account;
     }
 
     private ObjectNode toJson(FeedPage page, Supplier<Duration> timeLeft) {

@@ -127,9 +127,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
                 services.reads().fresh(call, left -> services.client().hold(id, left), RecordReading::height);
         Hold hold = found(call, reading, "hold " + id);
         Operation.PlaceHold terms = hold.terms();
-        if (!call.grant().mayRead(reading.proof())) {
-            throw Problem.NOT_GRANTED.because("this token is for none of that hold's accounts");
-        }
+        var _ = call.grant().requireNoOthersHold(reading.proof());
         AssetId asset = scales.assetOf(terms.from(), call.timeLeft());
         int scale = scales.scaleOf(asset, call.timeLeft());
         ObjectNode json = Json.object()
