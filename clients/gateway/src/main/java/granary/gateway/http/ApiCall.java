@@ -339,7 +339,7 @@ public final class ApiCall {
         return HexFormat.of().parseHex(text);
     }
 
-    /** @param inLedgerTime gives the whole millisecond that means the same, for a time that is finer */
+    /** Parses a time. If it is finer than a millisecond, the function gives the whole one that means the same. */
     public static long millis(String name, String text, ToLongFunction<Instant> inLedgerTime) {
         try {
             return inLedgerTime.applyAsLong(Instant.parse(text));
