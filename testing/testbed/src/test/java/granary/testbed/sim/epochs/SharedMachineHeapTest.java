@@ -20,11 +20,12 @@ class SharedMachineHeapTest {
     private final SimWorld world = Boundaries.running(1, NetworkSize.SMALL).world();
 
     @ParameterizedTest
-    @CsvSource({"1000000, true", "99000000, false"})
+    @CsvSource({"1000000, true", "300000000, false"})
     void aRestartGivesTheHeapForACharterOnlyIfTheMachineCanHaveIt(int records, boolean isGiven, @TempDir Path dir)
             throws IOException {
+        int each = records / world.epoch().members().size();
         Amendment pending = new SimAmendment(world)
-                .change(terms -> terms.withCapacity(terms.capacity().withLimits(new RecordLimits(records, records))))
+                .change(terms -> terms.withCapacity(terms.capacity().withLimits(new RecordLimits(each, each))))
                 .signed();
 
         long heapMib =
