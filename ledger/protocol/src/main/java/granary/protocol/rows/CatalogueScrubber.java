@@ -71,7 +71,7 @@ final class CatalogueScrubber {
     private final Disk disk;
     private final DamagedFiles damaged;
     private final List<RowLayout> layouts;
-    private final StartCheck startCheck;
+    private final StartCheck startCheck = new StartCheck();
 
     // A slice's task has these fields to itself.
     private Place place = Place.START;
@@ -84,7 +84,6 @@ final class CatalogueScrubber {
         this.disk = disk;
         this.damaged = damaged;
         this.layouts = layouts;
-        startCheck = new StartCheck(disk.files());
     }
 
     void start() {
@@ -124,7 +123,7 @@ final class CatalogueScrubber {
         List<Name> names = FileCatalogue.FILED.after(disk, lastListed, NAMES_PER_SLICE);
         for (Name name : names) {
             startCheck
-                    .flawOf(name, StartCheck.Depth.WHOLE, file -> isOwn(name, file))
+                    .flawOf(disk.files(), name, StartCheck.Depth.WHOLE, file -> isOwn(name, file))
                     .ifPresent(_ -> lost.add(name));
             lastListed = name;
             listed++;

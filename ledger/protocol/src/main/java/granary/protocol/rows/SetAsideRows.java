@@ -54,10 +54,17 @@ final class SetAsideRows {
             isReading = true;
             pauseMillis = Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS);
             String kind = layout.nameOf(0).aside(0).kind();
-            host.workers()
-                    .runInBackground(
-                            () -> database.files().numbers(kind, 0, Long.MAX_VALUE), numbers -> read(kind, numbers, 0));
+            host.workers().runInBackground(() -> numbersOf(kind), numbers -> read(kind, numbers, 0));
         });
+    }
+
+    /** Runs as a task. A node that has filed nothing has no use for any of them. */
+    private List<Long> numbersOf(String asideKind) {
+        return FileCatalogue.FILED
+                        .between(database, layout.kind(), 0, Long.MAX_VALUE, 1)
+                        .isEmpty()
+                ? List.of()
+                : database.files().numbers(asideKind, 0, Long.MAX_VALUE);
     }
 
     private void read(String kind, List<Long> numbers, int index) {

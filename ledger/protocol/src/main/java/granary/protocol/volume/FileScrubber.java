@@ -92,7 +92,7 @@ public final class FileScrubber {
     private final byte[] cursorKey;
     private final String kind;
     private final Owner owner;
-    private final StartCheck startCheck;
+    private final StartCheck startCheck = new StartCheck();
     private final Set<Long> replacedDuringSlice = new TreeSet<>();
     private Cursor cursor = Cursor.START;
     private long nextToList;
@@ -118,7 +118,6 @@ public final class FileScrubber {
         this.kind = kind;
         this.owner = owner;
         files = disk.files();
-        startCheck = new StartCheck(files);
     }
 
     public void start() {
@@ -168,7 +167,7 @@ public final class FileScrubber {
         do {
             long number = next++;
             startCheck
-                    .flawOf(new ImmutableFiles.Name(kind, number), depth, file -> owner.isRight(number, file))
+                    .flawOf(files, new ImmutableFiles.Name(kind, number), depth, file -> owner.isRight(number, file))
                     .ifPresent(flaw -> found.put(number, flaw));
         } while (!startCheck.endsSlice() && next < expected);
         return new Findings(new Cursor(next, 0), found);

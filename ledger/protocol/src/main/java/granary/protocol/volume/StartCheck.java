@@ -21,21 +21,17 @@ public final class StartCheck {
         WHOLE
     }
 
-    private final ImmutableFiles files;
     private long sliceBytes;
-
-    public StartCheck(ImmutableFiles files) {
-        this.files = files;
-    }
 
     /** Checks one file by itself. */
     public static Optional<FileFlaw> flawInWhole(
             ImmutableFiles files, ImmutableFiles.Name name, Predicate<ImmutableFiles.Reader> isRight) {
-        return new StartCheck(files).flawOf(name, Depth.WHOLE, isRight);
+        return new StartCheck().flawOf(files, name, Depth.WHOLE, isRight);
     }
 
     /** Runs as a task. The test says whether sound contents are those that belong there. */
-    public Optional<FileFlaw> flawOf(ImmutableFiles.Name name, Depth depth, Predicate<ImmutableFiles.Reader> isRight) {
+    public Optional<FileFlaw> flawOf(
+            ImmutableFiles files, ImmutableFiles.Name name, Depth depth, Predicate<ImmutableFiles.Reader> isRight) {
         sliceBytes += END_BYTES;
         try (ImmutableFiles.Reader file = files.open(name)) {
             if (file == null) {
