@@ -56,8 +56,8 @@ class ClosedHistory:
             for pack in files.get("packs", []):
                 named = [batch for block in self.blocks[int(pack.name) * size:][:size] for batch in block]
                 if named and pack not in spoiled and pack.name in proofs:
-                    held = packs.batches_held(pack, proofs[pack.name], seat, len(holders), named[0]["pieces_needed"])
-                    lacking |= {batch["id"] for batch in named}.difference(held)
+                    held = set(packs.batches_held(pack, proofs[pack.name], seat, len(holders), named[0]["pieces_needed"]))
+                    lacking |= {(batch["id"], batch["disperser"]) for batch in named if batch["id"] not in held}
                     count += len(named)
             if count:
                 self.recorder.note("packs", node=node, batches=count, lacking=sorted(lacking))

@@ -125,6 +125,9 @@ class NodeJudge:
                     lacking = [batch for packs in self.events["packs"] if packs["node"] == node for batch in packs["lacking"]]
                     self.check("ready-is-whole", pieces + printed["pieces_missing"] >= batches + len(lacking) - self.audited("void_batches"),
                                node, filed, "lacks in its packs", lacking[:3], printed, "of", batches)
+                    # Only a liar's batch can be void.
+                    sound = [batch for batch, disperser in lacking if disperser not in self.liars]
+                    self.check("ready-is-whole", len(sound) <= printed["pieces_missing"], node, "lacks in its packs", sound[:3])
                     self.check("unordered-pieces-go", pieces <= batches + given_up, node, tables, "of", batches + given_up, "batches")
         for event in self.events["inspect-running"]:
             self.check("inspect-is-harmless", event["code"] == 2, event)
