@@ -44,3 +44,5 @@ One small record, and one more sync if the stop comes after a plan.
 ## Tests
 
 Six cases of `ForgottenStopTest` failed without the fix. `PlanAnswersTest` has the words of `enact`. The model's variants are under "A stop and lost disks" in `testing/spec/check`.
+
+The tester's script passes. With the one stopped executor kept down, a transfer was saved, as said above. `enact` then named three refusers, and the first new plan kept that transfer despite the liar.

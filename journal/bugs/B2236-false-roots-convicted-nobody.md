@@ -1,8 +1,8 @@
 # B2236: an executor signed false roots, and nothing convicted it
 
-Found by independent testing of lying nodes, by a model. Fixed.
+Found by independent testing of lying nodes, by a model, which read it. Shown only in the simulator. Fixed.
 
-A charter replaced a witness of the first false root, so that evidence became historic. The liar went on, and `status` convicted nobody.
+If a charter replaced a witness of the first false root, that evidence became historic. Later false roots left none, so nothing convicted the liar.
 
 **Cause.** A node kept one item of each kind against a key, even if that item no longer convicted it.
 

@@ -68,9 +68,10 @@ final class ForkDetector {
 
     void enter(Verifier next) {
         verifier = next;
+        forkHeight = 0;
     }
 
-    /** The greatest height at which two final blocks have been seen since this start, or zero. */
+    /** The greatest height at which two final blocks have been seen since this start and in this epoch, or zero. */
     long forkHeight() {
         return forkHeight;
     }

@@ -40,6 +40,7 @@ class LastingEvidenceTest {
     void aForkInEachOfTwoEpochsLeavesEvidenceOfBoth() {
         fork();
         recover();
+        assertThat(witness.status().detail()).doesNotContain("forked");
         fork();
 
         assertThat(epochsOf(Evidence.Fork.class)).containsExactlyInAnyOrder(0L, 1L);
