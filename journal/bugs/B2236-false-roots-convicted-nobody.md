@@ -10,4 +10,4 @@ If a charter replaced a witness of the first false root, that evidence became hi
 
 **Cost.** One more small item for each liar and epoch.
 
-**Test.** `LastingEvidenceTest.falseRootsInEachOfTwoEpochsLeaveEvidenceOfBoth`, which failed without the fix.
+**Test.** `LastingEvidenceTest.falseRootsInEachOfTwoEpochsLeaveEvidenceOfBoth`, which failed without the fix. The tester's script passes with it.
