@@ -12,7 +12,7 @@ A failed write was not counted as a missed checkpoint. And any failed repair cou
 
 ## Fix
 
-A checkpoint whose write fails is missed, and is asked for 10 s later. A lack of room proves nothing about the peers. After a stalled repair they are asked whether they have the file, and only their answers can end the wait.
+A checkpoint whose write fails is missed, and is asked for 10 s later. A lack of room proves nothing about the peers. Only their refusals of a part can end the wait for it.
 
 An executor is still `ready` without a checkpoint that at most f peers have, since it cannot believe them. A replay can do without it.
 

@@ -62,9 +62,6 @@ public final class CheckpointKeeper {
     /** The checkpoints whose blocks this node will not run again, and that it has yet to get or to find unobtainable. */
     private final NavigableSet<Long> missed = new TreeSet<>();
 
-    /** The damaged checkpoints whose repair has stalled once. The peers are then asked whether they have them. */
-    private final Set<Long> stalled = new TreeSet<>();
-
     private Epoch epoch;
     private @Nullable CheckpointBuild writing;
     private @Nullable CheckpointBuild fetching;
@@ -231,7 +228,7 @@ public final class CheckpointKeeper {
         var named = new ArrayList<LedgerHead>();
         var lacking = new BitSet();
         int faults = epoch.execution().faults();
-        int honestPeers = epoch.execution().size() - 1 - faults;
+        int honestPeers = honestPeers();
         Runnable giveUp = () -> {
             // Silence shows nothing, unless it may all be that of faulty peers.
             if (lacking.cardinality() + named.size() >= honestPeers) {
@@ -266,8 +263,9 @@ public final class CheckpointKeeper {
                         vouched.accept(head);
                     }
                 },
-                refused);
-        if (filed.contains(height) && !stalled.contains(height)) {
+                refused,
+                peer -> lacking.clear(peer.index()));
+        if (filed.contains(height)) {
             readOlder(
                     height,
                     0,
@@ -278,20 +276,27 @@ public final class CheckpointKeeper {
         }
     }
 
+    private int honestPeers() {
+        return epoch.execution().size() - 1 - epoch.execution().faults();
+    }
+
     private void onUnobtainable(long height) {
         unobtainable.add(height);
-        stalled.remove(height);
         missed.remove(height);
     }
 
     private void fetch(LedgerHead head) {
         long height = head.height();
-        CheckpointBuild.Source source = (number, wanted, done) -> readOlder(
-                height,
-                number,
-                wanted.check(),
-                fetcher.takeUnlessReset(own -> own.ifPresentOrElse(
-                        done, () -> fetcher.fetch(new ChunkQuery.FilePart(height, number), wanted.check(), done))));
+        var lackingPart = new BitSet();
+        CheckpointBuild.Source source = (number, wanted, done) -> {
+            lackingPart.clear();
+            Runnable ask = () -> fetcher.fetch(
+                    new ChunkQuery.FilePart(height, number),
+                    wanted.check(),
+                    done,
+                    peer -> lackingPart.set(peer.index()));
+            readOlder(height, number, wanted.check(), fetcher.takeUnlessReset(own -> own.ifPresentOrElse(done, ask)));
+        };
         fetching = new CheckpointBuild(host, disk.files(), epoch, head, source, published -> {
             boolean lackedRoom = fetching != null && fetching.lackedRoom();
             fetching = null;
@@ -301,8 +306,7 @@ public final class CheckpointKeeper {
                 unobtainable.remove(height);
                 missed.add(height);
                 retryFromMillis = host.clock().steadyMillis() + REST_MILLIS;
-            } else if (!published && filed.contains(height) && !stalled.add(height)) {
-                // The peers answer, and none has supplied the damaged part.
+            } else if (!published && lackingPart.cardinality() >= honestPeers()) {
                 onUnobtainable(height);
             }
             fetcher.reset();
@@ -332,7 +336,6 @@ public final class CheckpointKeeper {
         if (published) {
             filed.add(height);
             triedRepairs.remove(height);
-            stalled.remove(height);
             missed.remove(height);
             unobtainable.remove(height);
             disk.write(

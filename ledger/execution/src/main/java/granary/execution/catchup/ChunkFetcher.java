@@ -91,17 +91,29 @@ final class ChunkFetcher {
 
     /** Keeps asking until an answer passes the check, which runs as a task and throws {@link MalformedException}. */
     <T> void fetch(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
-        new Job(wanted, false, check.andThen(checked -> () -> done.accept(checked))).open.start();
+        fetch(wanted, check, done, _ -> {});
+    }
+
+    <T> void fetch(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done, Consumer<NodeId> refused) {
+        var job = new Job(wanted, false, check.andThen(checked -> () -> done.accept(checked)));
+        job.refused = refused;
+        job.open.start();
     }
 
     /** Asks every peer, until the next reset, and passes on one answer of each that passes the check. */
     <T> void survey(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done) {
-        survey(wanted, check, done, _ -> {});
+        survey(wanted, check, done, _ -> {}, _ -> {});
     }
 
-    /** Also tells of each peer that says that it lacks what is wanted, perhaps several times. */
-    <T> void survey(ChunkQuery wanted, Function<byte[], T> check, Consumer<T> done, Consumer<NodeId> refused) {
+    /** Also tells of each peer that says that it lacks what is wanted, perhaps several times, and of each that supplies it. */
+    <T> void survey(
+            ChunkQuery wanted,
+            Function<byte[], T> check,
+            Consumer<T> done,
+            Consumer<NodeId> refused,
+            Consumer<NodeId> served) {
         var job = new Job(wanted, true, check.andThen(checked -> () -> done.accept(checked)));
+        job.served = served;
         job.refused = refused;
         job.open.start();
     }
@@ -195,6 +207,7 @@ final class ChunkFetcher {
             return;
         }
         job.open.served(request.peer);
+        job.served.accept((NodeId) request.peer);
         if (job.settled) {
             return;
         }
@@ -235,6 +248,7 @@ final class ChunkFetcher {
         private final int turn = nextTurn++;
         private final OpenRequest open = requester.open(this);
         private Consumer<NodeId> refused = _ -> {};
+        private Consumer<NodeId> served = _ -> {};
         private boolean settled;
 
         Job(ChunkQuery wanted, boolean ofAll, Function<byte[], Runnable> check) {

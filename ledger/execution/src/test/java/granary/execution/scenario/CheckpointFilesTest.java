@@ -167,12 +167,7 @@ class CheckpointFilesTest {
     /** B2244. */
     @Test
     void silentPeersDoNotShowThatADamagedOneCannotBeRepaired() {
-        // The keys fill the frame that has the head, so only the results are damaged.
-        aged.world.runUntil(() -> layer.chain.tip().height() == PERIOD - 5);
-        aged.payers.use(BUSY, 400);
-        Name name = aged.awaitFile("checkpoints");
-        layer.setLoad(0);
-        aged.world.runFor(20_000);
+        Name name = checkpointOfTwoFrames();
         node.disk().files().rot(name, -400);
         SimNetwork.Rule silence = aged.world
                 .links()
@@ -184,6 +179,33 @@ class CheckpointFilesTest {
         silence.lift();
         aged.world.runUntil(node::isReady);
         assertThat(contents(node, name)).isEqualTo(contents(layer.executor(1), name));
+    }
+
+    /** B2248. */
+    @Test
+    void aWipedExecutorGoesOnWithoutOneThatIsDamagedAtEveryPeer() {
+        Name name = checkpointOfTwoFrames();
+        layer.executors().forEach(executor -> executor.disk().files().rot(name, -400));
+        SimNetwork.Rule noBatches = aged.world
+                .links()
+                .drop(envelope -> envelope.to().equals(node) && envelope.carries(StorageMessage.Pieces.class));
+
+        node.wipe();
+        aged.awaitMetric(node, "snapshot.adopted", 1);
+        noBatches.lift();
+
+        assertThat(aged.world.reaches(node::isReady, 60_000)).isTrue();
+        assertThat(node.disk().files().durable()).doesNotContainKey(name);
+    }
+
+    /** The keys fill the frame that has the head, and the results are in the next. */
+    private Name checkpointOfTwoFrames() {
+        aged.world.runUntil(() -> layer.chain.tip().height() == PERIOD - 5);
+        aged.payers.use(BUSY, 400);
+        Name name = aged.awaitFile("checkpoints");
+        layer.setLoad(0);
+        aged.world.runFor(20_000);
+        return name;
     }
 
     private void loseEverywhere(long... heights) {
