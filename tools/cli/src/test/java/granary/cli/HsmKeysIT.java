@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys in SoftHSM, with no network. */
 @Timeout(120)
@@ -127,21 +126,45 @@ class HsmKeysIT {
     }
 
     /** B2256. */
-    @ParameterizedTest
-    @ValueSource(strings = {"sign", "login"})
-    void aCallThatNeverReturnsCostsOnlyTime(String call) throws IOException {
+    @Test
+    void aCallThatNeverReturnsCostsOnlyTime() throws IOException {
         StoredKey key = newKey();
-        hsm.stickAt(call);
+        hsm.stickAtNextSignature();
         hsm.begin(Fault.RESTARTED);
         assertThatThrownBy(key::check).hasMessageContaining("gave no answer");
 
         hsm.begin(Fault.RESTARTED);
 
+        assertSoonSigns(key);
+    }
+
+    private void assertSoonSigns(StoredKey key) {
         Supplier<Duration> timeLeft = PaymentKeys.within(Duration.ofMinutes(1));
         while (catchThrowable(key::check) != null) {
             assertThat(timeLeft.get()).as("the time left to sign again").isPositive();
         }
         assertThat(failuresOfManyCallers(key)).containsOnlyNulls();
+    }
+
+    /** A late login may yet be a rejection, and a second start would undo the first. */
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW_LOGIN", "SLOW_START"})
+    void aLoginOrAStartIsNotRepeatedWhileItIsUnanswered(Fault slow) throws IOException {
+        StoredKey key = newKey();
+        long before = slow == Fault.SLOW_LOGIN ? hsm.logins() : hsm.starts();
+        hsm.begin(slow);
+        hsm.begin(Fault.RESTARTED);
+        try {
+            Supplier<Duration> timeLeft = PaymentKeys.within(Duration.ofSeconds(24));
+            while (timeLeft.get().isPositive()) {
+                assertThat(catchThrowable(key::check)).isNotNull();
+            }
+
+            assertThat(slow == Fault.SLOW_LOGIN ? hsm.logins() : hsm.starts()).isEqualTo(before + 1);
+        } finally {
+            hsm.end(slow);
+        }
+        assertSoonSigns(key);
     }
 
     @Test

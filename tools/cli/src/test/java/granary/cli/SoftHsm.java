@@ -20,6 +20,8 @@ final class SoftHsm {
 
     enum Fault {
         STALLED,
+        SLOW_START,
+        SLOW_LOGIN,
         UNPLUGGED,
         RESTARTED,
         LOCKED,
@@ -73,9 +75,12 @@ final class SoftHsm {
         Files.deleteIfExists(fileOf(fault));
     }
 
-    /** The next {@code login} or {@code sign} never returns. */
-    void stickAt(String call) throws IOException {
-        Files.writeString(dir.resolve("stuck-" + call), "");
+    void stickAtNextSignature() throws IOException {
+        Files.writeString(dir.resolve("stuck-sign"), "");
+    }
+
+    long starts() throws IOException {
+        return Files.size(dir.resolve("starts"));
     }
 
     boolean has(Fault fault) {

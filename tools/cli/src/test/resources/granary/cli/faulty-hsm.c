@@ -31,7 +31,15 @@ static void stick_at(const char *file) {
     if (unlink(file) == 0) for (;;) pause();
 }
 
+/* Adds a byte to the file. */
+static int count_in(const char *file) {
+    int tally = open(file, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    return write(tally, ".", 1) == 1 && close(tally) == 0;
+}
+
 static CK_RV initialize(void *arguments) {
+    if (!count_in(FOLDER "/starts")) return CKR_GENERAL_ERROR;
+    while (IS("slow_start")) usleep(5000);
     setenv("SOFTHSM2_CONF", FOLDER "/softhsm2.conf", 1);
     lost = 0;
     return real->C_Initialize(arguments);
@@ -43,11 +51,9 @@ static CK_RV list_slots(CK_BBOOL present, CK_SLOT_ID *slots, CK_ULONG *count) {
     return CKR_OK;
 }
 
-/* Each try adds a byte to the file "logins". */
 static CK_RV login(CK_SESSION_HANDLE session, CK_USER_TYPE user, CK_UTF8CHAR *pin, CK_ULONG length) {
-    stick_at(FOLDER "/stuck-login");
-    int logins = open(FOLDER "/logins", O_WRONLY | O_CREAT | O_APPEND, 0600);
-    if (write(logins, ".", 1) != 1 || close(logins) != 0) return CKR_GENERAL_ERROR;
+    if (!count_in(FOLDER "/logins")) return CKR_GENERAL_ERROR;
+    while (IS("slow_login")) usleep(5000);
     return IS("locked") ? CKR_PIN_LOCKED : real->C_Login(session, user, pin, length);
 }
 
