@@ -29,6 +29,7 @@ A replica that lacks a signing key says `corrected` too, so its sibling would ca
 |---|---|
 | A 503 for every correction | It raises n from 1 to 2, and fails a program that corrects a typing error and expects 200 |
 | A value in the answer that the next try must repeat | It ends both cases, but no present caller could correct anything |
+| A header in which a caller numbers its tries, so that none at or below a mistake's pays | A second reader, a model, suggested it, and found the argument above sound. It protects only callers that change, as `DELETE` already does |
 | `look-up` for every mistake | It only withdraws the promise |
 
 ## What a caller does

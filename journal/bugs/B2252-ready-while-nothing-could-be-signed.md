@@ -12,7 +12,7 @@ The probe tried only what lies beyond the gateway, as in [B2050](B2050-ready-wit
 
 ## Fix
 
-A probe has the member's key sign a test message, at most once a second. It also fails with under 1 MiB free, or if the log of signatures has failed and still cannot be opened and synced. A slow trial fails it only if none has passed for 15 s. Going by failed payments was rejected, since a balancer sends none to a gateway that is not ready. Accounts' keys are not tried, since other accounts can pay without them.
+A probe has the member's key sign a test message, at most once a second. It also fails with under 1 MiB free, or if the log of signatures has failed and its folder still takes no bytes. At first it only synced the file, which independent testing of the fix, by a model, saw pass on a full volume. A slow trial fails it only if none has passed for 15 s. Going by failed payments was rejected, since a balancer sends none to a gateway that is not ready. Accounts' keys are not tried, since other accounts can pay without them.
 
 A request with no `Host` is served. A browser always sends one, so it cannot be DNS rebinding.
 

@@ -12,7 +12,10 @@ The restart of the library waited for every call to end, and all later calls wai
 
 ## Fix
 
-No place or lock is held for ever. A call loses its place after twice its timeout, and a second more for each call that is in the library, and others then run on new threads. A login's turn lapses too, if its PIN has been right before. Sessions belong to no thread.
+A call loses its place after twice its timeout, and a second more for each call that is in the library, and others then run on new threads. Sessions belong to no thread.
+
+At first a login's turn lapsed too, if its PIN had been right before, and so did a restart's. Independent testing of the fix, by a model, showed both to be regressions. A changed PIN was offered six times to a token that was slow to answer, and restarts that took 15 s undid each other without end.
+So neither is repeated while it is unanswered. A stuck login cannot be told from a late rejection.
 
 Ending the process was rejected, since none can start while the HSM is away, and reads would stop.
 
@@ -20,10 +23,10 @@ Ending the process was rejected, since none can start while the HSM is away, and
 
 PKCS#11 does not define a restart while a call is in the library, so a vendor's may crash the process then. That takes a call that is ten seconds old, and an error besides.
 
-A process must still be restarted after 512 stuck calls, which take hours, or if the first login with a PIN sticks. [`/ready`](B2252-ready-while-nothing-could-be-signed.md) then says that it cannot sign.
+A process must still be restarted after 512 stuck calls, which take hours, or if a login or a start never returns. [`/ready`](B2252-ready-while-nothing-could-be-signed.md) then says that it cannot sign.
 
 ## Tests
 
-`HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` failed without the fix, for a signature and for a login.
+`HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` failed without the fix. Its case for a login demanded the second try that P49 forbids, and became `aLoginOrAStartIsNotRepeatedWhileItIsUnanswered`.
 
 `anotherKeyUnderTheSameNameSignsNothing` failed with the fix, by getting another error. The tests' library let `C_SignInit` through after a restart, so a session that was used again met that restart only in its retry. The test had always had a new session, since its thread was new. That call now fails as the others do.

@@ -15,6 +15,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.xipki.pkcs11.wrapper.PKCS11Constants;
@@ -74,6 +75,7 @@ final class Pkcs11Library {
     private final LapsingPermits places = new LapsingPermits(PLACES);
 
     private final AtomicInteger running = new AtomicInteger();
+    private final AtomicBoolean starting = new AtomicBoolean();
     private volatile @Nullable PKCS11Module module;
     private volatile @Nullable Start current;
     private volatile boolean ours;
@@ -156,16 +158,24 @@ final class Pkcs11Library {
     /** Of several calls that fail together, only the first starts the library again. Returns whether this one did. */
     @SuppressWarnings("ReferenceEquality")
     private boolean startAfter(@Nullable Start failed) throws TokenException, IOException {
-        if (current != failed && current != null) {
-            return false;
+        // A start that is overdue has lost its places, but another would undo it.
+        if (!starting.compareAndSet(false, true)) {
+            throw new TokenException("its library is still starting");
         }
-        current = null;
-        PKCS11Module known = module;
-        PKCS11Module loaded = known == null ? load(path) : known;
-        module = loaded;
-        restart(loaded);
-        current = new Start(loaded);
-        return true;
+        try {
+            if (current != failed && current != null) {
+                return false;
+            }
+            current = null;
+            PKCS11Module known = module;
+            PKCS11Module loaded = known == null ? load(path) : known;
+            module = loaded;
+            restart(loaded);
+            current = new Start(loaded);
+            return true;
+        } finally {
+            starting.set(false);
+        }
     }
 
     /**

@@ -10,7 +10,6 @@ import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKU_USER;
 
 import granary.custody.Pkcs11Library.Start;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +18,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.xipki.pkcs11.wrapper.PKCS11Exception;
 import org.xipki.pkcs11.wrapper.Session;
@@ -38,15 +39,12 @@ final class Pkcs11Token {
     /** Many URIs can name one token, so what is known of its PINs is kept by what it says of itself. */
     private static final Map<List<String>, Device> DEVICES = new ConcurrentHashMap<>();
 
-    /** After this long, a login with a PIN that has been right is taken for stuck, and keeps no other waiting. */
-    private static final Duration STUCK_AFTER = Pkcs11Library.TIMEOUT.multipliedBy(2);
-
     private static final Set<Long> WRONG_PIN = Set.of(CKR_PIN_INCORRECT, CKR_PIN_INVALID, CKR_PIN_LEN_RANGE);
 
     /** A session in which the user is logged in. Only one call at a time uses it. */
     record Login(Start start, Session session, Map<HsmKey, Long> handles) {}
 
-    private record Device(LapsingPermits turn, Set<String> accepted, Set<String> rejected) {}
+    private record Device(Lock turn, Set<String> rejected) {}
 
     interface SessionCall<T> {
         T in(Login login) throws TokenException;
@@ -114,8 +112,8 @@ final class Pkcs11Token {
         TokenInfo info = token.getTokenInfo();
         Device device = DEVICES.computeIfAbsent(
                 List.of(info.getManufacturerID(), info.getSerialNumber(), info.getLabel()),
-                _ -> new Device(new LapsingPermits(1), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet()));
-        Runnable endTurn = takeTurn(device, secret);
+                _ -> new Device(new ReentrantLock(true), ConcurrentHashMap.newKeySet()));
+        takeTurn(device);
         try {
             Session session = token.openSession(writing);
             try {
@@ -126,20 +124,20 @@ final class Pkcs11Token {
             }
             return new Login(start, session, new HashMap<>());
         } finally {
-            endTurn.run();
+            device.turn.unlock();
         }
     }
 
     /** Threads log in one at a time, or each would spend a try on the same wrong PIN. */
-    private static Runnable takeTurn(Device device, String secret) throws TokenException {
+    private static void takeTurn(Device device) throws TokenException {
         try {
-            return device.turn.take(
-                    1,
-                    Pkcs11Library.TIMEOUT,
-                    device.accepted.contains(secret) ? STUCK_AFTER : ChronoUnit.CENTURIES.getDuration());
-        } catch (InterruptedException | TimeoutException _) {
-            throw new TokenException("an earlier login has not ended");
+            if (device.turn.tryLock(Pkcs11Library.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                return;
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
+        throw new TokenException("an earlier login has not ended");
     }
 
     private void logIn(Session session, String secret, Device device) throws PKCS11Exception {
@@ -147,7 +145,6 @@ final class Pkcs11Token {
         requireUntried(secret);
         try {
             session.login(CKU_USER, secret.toCharArray());
-            device.accepted.add(secret);
         } catch (PKCS11Exception e) {
             long error = e.getErrorCode();
             if (WRONG_PIN.contains(error)) {

@@ -4,12 +4,14 @@ import granary.runtime.disk.Folders;
 import granary.runtime.monitor.ThrottledLog;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.Channels;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -28,6 +30,9 @@ import tools.jackson.databind.JsonNode;
  * write, so an operator may move it away at any time.
  */
 public final class AccessLog implements AutoCloseable {
+    static final String PROBE = ".room";
+    private static final int PROBE_BYTES = 64 << 10;
+
     public static final long MAX_FILE_BYTES = 64 << 20;
 
     private final ThrottledLog log = new ThrottledLog(LoggerFactory.getLogger(AccessLog.class));
@@ -56,9 +61,9 @@ public final class AccessLog implements AutoCloseable {
         return submitSignature(bytesOf(line));
     }
 
-    /** After a failure this opens and syncs the file, without a line, to see whether it has been mended. */
+    /** After a failure this tries the folder's room, and then the file itself without a line, to see whether they have been mended. */
     public boolean takesSignatures() {
-        return tookSignatures || submitSignature(new byte[0]);
+        return tookSignatures || (hasRoom() && submitSignature(new byte[0]));
     }
 
     /** A request is served even if its line cannot be written, and the failure is counted. */
@@ -81,6 +86,19 @@ public final class AccessLog implements AutoCloseable {
             closed = true;
         } finally {
             closing.writeLock().unlock();
+        }
+    }
+
+    private synchronized boolean hasRoom() {
+        try (OutputStream out = Files.newOutputStream(
+                Files.createDirectories(signatures).resolve(PROBE),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.SYNC,
+                StandardOpenOption.DELETE_ON_CLOSE)) {
+            out.write(new byte[PROBE_BYTES]);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

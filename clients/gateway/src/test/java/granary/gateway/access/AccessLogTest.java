@@ -37,6 +37,21 @@ class AccessLogTest {
     }
 
     @Test
+    void aLogThatHasFailedIsNotMendedUntilItsFolderTakesBytes() throws IOException {
+        var log = new AccessLog(dir, 100);
+        Path folder = Files.createFile(dir.resolve("signatures"));
+        assertThat(log.signature(IntNode.valueOf(1))).isFalse();
+        Files.delete(folder);
+
+        Path obstacle = Files.createDirectories(folder.resolve(AccessLog.PROBE));
+        assertThat(log.takesSignatures()).isFalse();
+
+        Files.delete(obstacle);
+        assertThat(log.takesSignatures()).isTrue();
+        assertThat(obstacle).doesNotExist();
+    }
+
+    @Test
     void eachOfManySignaturesIsInTheFileOnceWhenItsCallReturns() {
         var log = new AccessLog(dir, 100);
 
