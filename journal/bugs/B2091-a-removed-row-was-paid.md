@@ -1,4 +1,4 @@
-# B2091: a row that an edit had removed was paid when the old file was retried (fixed)
+# B2091: a row that an edit had removed was paid when the old file was retried (fixed in part)
 
 Found by independent testing of the back office and its connectors, by a model. Independent testing of the first fix, by a model, showed what that had missed.
 
@@ -20,10 +20,10 @@ Every edit opens a version, and a file is an edit only if it is later than the l
 |---|---|---|
 | Has opened no earlier version | the ledger | had begun to pay |
 | Was not saved earlier | its time of change, which each version records | never got as far as running, or is retried in another folder |
-| Was first tried later | a note in `DIR/tried-files`, in ledger time, which each version records too | failed its check or met an outage, and is exported or copied anew for each retry |
+| Was first tried later | a note in `DIR/tried-files`, in ledger time, which each version records too | is saved anew after it failed its check, or copied anew after it met an outage |
 
 Any other file still gets its answer if it has nothing left to pay, and otherwise stops. The note is written before the ledger is asked anything, so a file that fails its check still sends nothing.
-A file that is saved after a noted edit, and has the last version's rows again, opens a version too, since it removes what that edit added.
+A time of change counts as no later than its version's opening, or a file from another zone would block every edit for hours.
 A version that 936464d3 opened counts as saved and tried at its opening.
 
 These were rejected:
@@ -32,6 +32,15 @@ These were rejected:
 - A note on the ledger for a file that fails its check. Such a file is promised to send nothing.
 - The folder's notes alone, with their digests in the next version. They miss a process that is killed as it starts, and an edit and a retry that are both made in other folders.
 - Times of change alone. A new export has a new one, two files can have the same, and a fast clock would make an old file look new.
+
+## Still open
+
+Independent testing of this fix, by a model, showed the first two. In each, the old file never opened a version, and pays the removed row.
+
+- The edit failed its check too, and the old file is retried first. Stopping for any later note was not tried: it would also stop a sound file while a longer one waits for funds. `RacingRuns.anEditThatFailedItsCheckTooStillStopsTheOldFile` is expected to fail.
+- The first try met an outage, so its note is of the bytes, and the new export differs by a byte. A digest of the sorted cells has not been tried.
+- The edit only takes back what a failed file added. Letting it open a version was built and removed again, since a plain copy of the finished file then ended a real edit for good.
+- By reading: the old file is dated ahead of the ledger, and this folder has no note of it.
 
 ## What cannot be told from an edit
 
@@ -48,6 +57,6 @@ Likewise, `{A}` in a folder that never saw a failed `{A, B}` is the same as a re
 
 ## Tests
 
-In `RacingRuns`, all of which failed without their fix: `aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried`, `anEditThatOnlyRemovesARefusedRowCountsToo`,
+In `RacingRuns`, all but one of which failed without their fix: `aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried`, `anEditThatOnlyRemovesARefusedRowCountsToo`,
 `aFileThatWasEditedBeforeItHadWrittenAnythingPaysNothingWhenItIsRetried`, `aFileThatFailedItsCheckPaysNothingAfterAnEditThoughItIsSavedAnew`,
-`aFileThatWasNeverTriedIsAnEditOnlyIfItWasSavedLater` and `anAddedRowThatFailedItsCheckIsRemovedByAnEditAndNotByARetryOfTheFirstFile`.
+`aFileThatWasNeverTriedIsAnEditOnlyIfItWasSavedLater` and `neitherAFirstFileThatIsDatedAheadNorItsCopyStopsAnEdit`. The last was not run without its fix: the independent scripts showed its two cases.

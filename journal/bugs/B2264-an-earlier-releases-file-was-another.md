@@ -12,10 +12,11 @@ Such a file has no key for its meaning, and no note of its order. Its payments' 
 
 ## Fix
 
-`UndatedFile.reordered` finds each payment of the copy among the file's: by the transaction that paid its `EndToEndId`, or by the fingerprint of one that the ledger refused. If all are found, it is the same file.
+`UndatedFile.reordered` finds each payment of the copy among the file's by the transaction that paid its `EndToEndId`. If all are found, it is the same file.
+The first fix also matched a refused payment by its fingerprint. That has no `EndToEndId`, so independent testing, by a model, got the old refusal for a payment with a new id. It was removed.
 A fingerprint is compared with the usual spellings of the date: with or without midnight or zeros after the seconds, and in its own zone and each of whole hours.
 
-A payment that never had a transaction left nothing but a digest of the whole file in its first order. So a sorted copy with such a payment cannot be told from one in which that payment was corrected,
+A payment that was not made left its id only in a digest of the whole file in its first order. So a sorted copy with such a payment cannot be told from one in which that payment was corrected,
 short of trying every order. It gets `DU01`, as it did from those releases. Accepting a partial match was rejected, since a corrected payment would then get the old one's rejection.
 
 ## Cost

@@ -186,7 +186,7 @@ class BankFileEnquiriesIT extends GatewayFixture {
     @Test
     void aFileThatAnEarlierReleaseOpenedIsTheSameInAnotherOrderOrSpelling() {
         List<Payment> payments =
-                List.of(new Payment("A", payee, "1"), new Payment("B", payee, "1"), new Payment("C", payee, "5000"));
+                List.of(new Payment("A", payee, "1"), new Payment("B", payee, "1"), new Payment("C", payee, "7"));
         UnaryOperator<String> dated =
                 file -> file.replaceFirst("<Dt>[^<]*</Dt>", "<DtTm>2020-01-02T10:00:00+01:00</DtTm>");
         String first = dated.apply(paying("earlier", payer, payments));
@@ -214,10 +214,9 @@ class BankFileEnquiriesIT extends GatewayFixture {
                                 first.replace("10:00:00+01:00", "09:00:00.000Z"),
                                 sorted.replace("10:00:00+01:00", "10:00:00Z"),
                                 sorted.replace(">B<", ">D<"),
-                                sorted.replace(">5000<", ">5<"))
+                                sorted.replace(">7<", ">5<"))
                         .map(copy -> pay(copy).statuses()))
-                .containsExactly(
-                        "PART RJCT AM04 ACSC ACSC", "PART ACSC ACSC RJCT AM04", "RJCT DU01", "RJCT DU01", "RJCT DU01");
+                .containsExactly("ACSC ACSC ACSC ACSC", "ACSC ACSC ACSC ACSC", "RJCT DU01", "RJCT DU01", "RJCT DU01");
         assertThat(pay(sorted).all("//AcctSvcrRef")).isEqualTo(transactions.reversed());
     }
 

@@ -18,6 +18,7 @@ import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -190,19 +191,35 @@ abstract class RacingRuns {
     }
 
     @Test
-    void anAddedRowThatFailedItsCheckIsRemovedByAnEditAndNotByARetryOfTheFirstFile() throws IOException {
-        Path original = save("undone.csv", 246, 247);
-        granary.run("pay %s --run undone", original).done();
+    void neitherAFirstFileThatIsDatedAheadNorItsCopyStopsAnEdit() throws IOException {
+        Path ahead = Files.setLastModifiedTime(
+                save("ahead.csv", 246, 247),
+                FileTime.fromMillis(
+                        System.currentTimeMillis() + Duration.ofHours(7).toMillis()));
+        granary.run("pay %s --run ahead", ahead).done();
         granary.run("account freeze 248").done();
-        payAnew("undone", 246, 247, 248).wasStoppedInDoubt("frozen");
-        payAnew("undone", 246, 247).done();
-        payAnew("undone", 246, 247, 248, 248).wasStoppedInDoubt("frozen");
-        granary.run("pay %s --run undone", original).done();
+        Path edit =
+                Files.writeString(granary.dir().resolve("longer.csv"), Files.readString(ahead) + "246,248,5,UNIT@0\n");
+        granary.run("pay %s --run ahead", edit).wasStoppedInDoubt("frozen");
+        granary.run("pay %s --run ahead", Files.copy(ahead, granary.dir().resolve("ahead-copy.csv")))
+                .done();
         granary.run("account thaw 248").done();
 
-        payAnew("undone", 246, 247, 248).wasStoppedInDoubt("an edit has replaced this file");
-        payAnew("undone", 246, 247, 248, 248).done();
-        assertThat(gains(247, 248)).containsExactly(5L, 10L);
+        granary.run("pay %s --run ahead", edit).done();
+        assertThat(gains(247, 248)).containsExactly(5L, 5L);
+    }
+
+    @Test
+    @KnownBug(value = "B2091", failsWith = "the removed row's payee")
+    void anEditThatFailedItsCheckTooStillStopsTheOldFile() throws IOException {
+        Path old = save("both.csv", 249, 250, 251);
+        granary.run("account freeze 250").done();
+        granary.run("pay %s --run both-failed", old).wasStoppedInDoubt("frozen");
+        payAnew("both-failed", 249, 250).wasStoppedInDoubt("frozen");
+        granary.run("account thaw 250").done();
+        granary.run("pay %s --run both-failed", old);
+
+        assertThat(gains(251)).as("the removed row's payee").containsExactly(0L);
     }
 
     @Test

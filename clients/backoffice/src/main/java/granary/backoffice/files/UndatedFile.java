@@ -8,10 +8,10 @@ import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.PaymentInitiation;
 import granary.client.keys.KeyView;
-import granary.protocol.codec.Encodable;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Operation.Transfer;
+import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -51,7 +51,7 @@ final class UndatedFile {
 
     /**
      * Finds the file of which this is a copy in another order or with other labels. Those releases noted no order, so each
-     * payment must be found by its transaction. One that never had any may have been changed, and then nothing is returned.
+     * payment must be found by its transaction. One that was not paid may have been changed, and then nothing is returned.
      */
     static Optional<Open> reordered(
             KeyView view, FileLog log, PaymentInitiation file, IbanTable ibans, TransferCheck check) {
@@ -63,7 +63,7 @@ final class UndatedFile {
         if (opening.isEmpty() || items.size() != file.transfers().size()) {
             return Optional.empty();
         }
-        Map<Optional<Encodable>, Deque<Integer>> free = IntStream.range(0, items.size())
+        Map<Optional<TransactionKey>, Deque<Integer>> free = IntStream.range(0, items.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
                         position -> items.get(position).flatMap(UndatedFile::traceOf),
@@ -85,16 +85,16 @@ final class UndatedFile {
                 new Open(names.file(file.messageId(), opening.get().fingerprint()), positions, Optional.empty()));
     }
 
-    /** What was paid is known by its transaction, and what the ledger refused by its fingerprint. */
-    private static Optional<Encodable> traceOf(KeyUse item) {
+    /** Only what was paid shows its end-to-end id. */
+    private static Optional<TransactionKey> traceOf(KeyUse item) {
         return switch (FileRecord.of(item)) {
-            case Ran ran -> Optional.of(ran.settled() ? ran.transaction() : item.fingerprint());
+            case Ran ran -> ran.payment().map(Ran::transaction);
             case Repeat(Likeness likeness, Ran paid) when likeness == Likeness.SAME -> Optional.of(paid.transaction());
             default -> Optional.empty();
         };
     }
 
-    private static Stream<Encodable> tracesOf(
+    private static Stream<TransactionKey> tracesOf(
             CreditTransfer asked, Transfer transfer, KeyView view, FileKeys names, IbanTable ibans) {
         Optional<Ran> paid = Guards.in(view, names.guards(asked, ibans), List.of())
                 .taken()
@@ -102,7 +102,7 @@ final class UndatedFile {
                         .payment()
                         .filter(ran ->
                                 names.compare(transfer, asked, use.fingerprint(), ran.timeMillis()) == Likeness.SAME));
-        return Stream.concat(paid.map(Ran::transaction).stream(), Stream.of(names.payment(transfer, asked)));
+        return paid.map(Ran::transaction).stream();
     }
 
     /** Returns nothing if the use shows no date. A transfer of version 0.2 shows only that the date had come. */

@@ -117,7 +117,7 @@ public final class FileRun {
         }
         if (!history.cancelled()) {
             mark(history, owedIn(look.tally));
-            if (items(history).isEmpty() || isRetry(history) || undoesATriedEdit(history)) {
+            if (items(history).isEmpty() || isRetry(history)) {
                 history = openNextVersion(history, datesToRecord(history, look.dates));
                 var _ = date(history, log.view());
             }
@@ -149,28 +149,22 @@ public final class FileRun {
         boolean isNewEdit = history.last().isPresent()
                 && !history.cancelled()
                 && (history.hasReplaced(rows.digest(), dates)
-                        ? tally.settled() == rows.size()
-                        : (!history.hasHad(rows.digest()) || undoesATriedEdit(history)));
+                        ? (tally.settled() == rows.size()
+                                && dates.wasSavedAfter(
+                                        history.versions().getLast().opening().dates()))
+                        : !history.hasHad(rows.digest()));
         return tally.strays().isEmpty() && (!tally.isFinal() || tally.inFlight() || isNewEdit);
-    }
-
-    /** Whether this file was saved after an edit that only this folder knows of. */
-    private boolean undoesATriedEdit(RunHistory history) {
-        return history.last()
-                .filter(last -> tried.earlierFiles(rows.digest())
-                        .anyMatch(other -> other.mayBeAnEditOf(last.opening().dates())))
-                .isPresent();
     }
 
     /** A file that the run has had keeps the last version's dates, or its retry would replace an edit that waits for funds. */
     private FileDates datesToRecord(RunHistory history, FileDates own) {
-        FileDates dates = history.last()
-                .map(last -> last.opening().dates())
-                .map(last -> history.hasHad(rows.digest()) ? last : own.notBefore(last))
-                .orElse(own);
-        return tried.earlierFiles(rows.digest())
-                .map(other -> own.triedAt(other.triedMillis() + 1))
-                .reduce(dates, FileDates::notBefore);
+        Optional<FileDates> last =
+                history.last().map(version -> version.opening().dates());
+        return history.hasHad(rows.digest())
+                ? last.orElseThrow()
+                : tried.earlierFiles(rows.digest())
+                        .map(other -> own.triedAt(other.triedMillis() + 1))
+                        .reduce(own.notBefore(last.orElse(own)), FileDates::notBefore);
     }
 
     /** Whoever began the cancellation may have been killed, and the rows have no final answer until their keys are used. */

@@ -38,11 +38,11 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
             return Optional.empty();
         }
 
-        /** An earlier release recorded none, and its file was there just before the opening. */
+        /** A file was there before its opening, whatever its time of change says. An earlier release recorded no more. */
         private static FileDates datesIn(LayoutReader in, KeyUse opening) {
-            return in.remaining() > 0
-                    ? FileDates.read(in)
-                    : new FileDates(opening.timeMillis() - 1, opening.timeMillis() - 1);
+            long latestMillis = opening.timeMillis() - 1;
+            FileDates dates = in.remaining() > 0 ? FileDates.read(in) : new FileDates(latestMillis, latestMillis);
+            return new FileDates(Math.min(dates.savedMillis(), latestMillis), dates.triedMillis());
         }
 
         KeyedNote under(PaymentKey key) {

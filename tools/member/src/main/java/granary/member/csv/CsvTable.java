@@ -103,7 +103,7 @@ public record CsvTable(
                 });
             }
             numbers.forEach(column -> column.report(errors));
-            if (columns.isEmpty() && needsHeader) {
+            if (columns.isEmpty() && headed) {
                 errors.add(1, "there is no header. " + headerRule());
             }
         } catch (IOException | UncheckedIOException _) {

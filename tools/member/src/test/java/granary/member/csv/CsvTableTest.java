@@ -138,6 +138,20 @@ class CsvTableTest {
     }
 
     @Test
+    void aFileOfNothingButTitlesIsRefusedThoughItsHeaderIsOptional() throws IOException {
+        var problems = new ArrayList<String>();
+
+        new CsvTable(List.of("to", "amount"), List.of(), List.of(), 1, false)
+                .read(
+                        Files.writeString(dir.resolve("file.csv"), "\"to,amount\"\n\"7,1\"\n"),
+                        (_, problem) -> problems.add(problem),
+                        row -> row.number("to"),
+                        (_, _) -> {});
+
+        assertThat(problems).singleElement().asString().contains("no header");
+    }
+
+    @Test
     void titlesAndMemosMayHaveNumbersAndLineBreaks() throws IOException {
         assertThat(read("Hauling 12 March 2027\nto,amount,memo\n7,1,\"Mill, gate 4\n12 Main St, Fargo\"\n8,2,\n"))
                 .containsExactly("7 1.000 ", "8 2.000 ");
