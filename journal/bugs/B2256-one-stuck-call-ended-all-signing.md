@@ -27,6 +27,6 @@ A process must still be restarted after 512 stuck calls, which take hours, or if
 
 ## Tests
 
-`HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` failed without the fix. Its case for a login demanded the second try that P49 forbids, and became `aLoginOrAStartIsNotRepeatedWhileItIsUnanswered`.
+`HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` failed without the fix. Its case for a login demanded the second try that P49 forbids, and became `aLoginOrAStartIsNotRepeatedWhileItIsUnanswered`, both of whose cases failed with the first fix.
 
 `anotherKeyUnderTheSameNameSignsNothing` failed with the fix, by getting another error. The tests' library let `C_SignInit` through after a restart, so a session that was used again met that restart only in its retry. The test had always had a new session, since its thread was new. That call now fails as the others do.

@@ -114,7 +114,9 @@ class HsmKeysIT {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "RESTARTED", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"RESTARTED", "SLOW_START", "SLOW_LOGIN"},
+            mode = EnumSource.Mode.EXCLUDE)
     void faultGivesAnErrorToEveryCallerAndThenPasses(Fault fault) throws IOException {
         StoredKey key = newKey();
         hsm.begin(fault);
