@@ -654,7 +654,10 @@ class InterbankIT extends GatewayFixture {
                     .isEqualTo(200);
             // Each 128 payments need one of the owner's signatures, so the largest file would take 79 of them.
             CompletableFuture<Reply> routed = exports.payFile("?wait=5", cents("routed", 5 * 128, south.customer));
-            asked.join();
+            CompletableFuture.anyOf(asked, routed).join();
+            assertThat(asked)
+                    .as("asked before the answer %s", routed.getNow(null))
+                    .isDone();
 
             long beganNanos = System.nanoTime();
             payroll.payFile("?wait=5", cents("local", 1, neighbour)).join();
