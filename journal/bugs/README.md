@@ -430,7 +430,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2126](B2126-an-overtaken-newcomer-could-not-start.md) | A newcomer could not start again after its charter was overtaken | fixed |
 | [B2127](B2127-a-second-charter-displaced-signatures.md) | Nodes forgot a member's signatures when it submitted another amendment | fixed |
 | [B2128](B2128-a-stale-folder-denied-a-member.md) | A folder that had not seen an admission denied that member for ever | fixed |
-| [B2129](B2129-thin-batches-use-up-a-reservation.md) | At a small capacity, waits outlast the outage that began them | open |
+| [B2129](B2129-thin-batches-use-up-a-reservation.md) | At a small capacity, waits outlast the outage that began them | fixed |
 | [B2150](B2150-warm-up-with-four-seconds-to-spare.md) | `TrialIT` failed by chance, since a shared warm-up had four seconds to spare | fixed |
 | [B2151](B2151-a-charter-refused-for-coming-early.md) | Newcomers waited for ever for a charter that no node had taken | fixed |
 | [B2152](B2152-an-honest-newcomer-was-blamed.md) | Orderers blamed an honest newcomer | fixed |
@@ -446,7 +446,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2207](B2207-a-passing-error-erased-attestations.md) | Reads that failed for a few seconds erased sound attestations | fixed |
 | [B2208](B2208-one-key-signed-two-plans.md) | One key signed two plans for one stop | fixed |
 | [B2209](B2209-locales.md) | One locale category that is not installed made commands refuse arguments beyond ASCII | fixed |
-| [B2210](B2210-restored-folder-after-a-reboot.md) | A node's restored folder goes unnoticed after a reboot | open |
+| [B2210](B2210-restored-folder-after-a-reboot.md) | A node's restored folder went unnoticed after a reboot | fixed |
 | [B2211](B2211-a-second-loss-raised-no-alert.md) | A node's second loss raised no alert | fixed |
 | [B2212](B2212-rekey-ignored-the-stored-secret.md) | `charter rekey` asked for a `payments.secret` that was there | fixed |
 | [B2213](B2213-follow-kept-a-copys-entries.md) | `follow` kept the entries of a copy of the ledger | fixed |
@@ -454,12 +454,62 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2215](B2215-a-refused-payment-used-up-a-route.md) | One debtor's unfunded payment had another's rejected as ED05 | fixed |
 | [B2216](B2216-feeds-ended-in-a-halt.md) | Feeds ended in a halt | fixed |
 | [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try can still pay after `corrected` | open |
-| [B2218](B2218-an-owners-replica-lacks-one-route.md) | An owner's replica that lacks one route ends a begun bulk's transfers | open |
-| [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers is not sent in lots | open |
-| [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions fill a gateway's send window | open |
-| [B2221](B2221-only-seven-numbers-are-guarded.md) | Only seven new accounts' numbers of one request are guarded | open |
-| [B2222](B2222-a-stale-plan-is-repeated.md) | A transfer is saved after a stop, and every new plan repeats the stale one | open |
+| [B2218](B2218-an-owners-replica-lacks-one-route.md) | An owner's replica that lacked one route ended a begun bulk's transfers | fixed |
+| [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers was not sent in lots | fixed |
+| [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions filled a gateway's send window | fixed |
+| [B2221](B2221-only-seven-numbers-are-guarded.md) | Only seven new accounts' numbers of one request were guarded | fixed |
+| [B2222](B2222-a-stale-plan-is-repeated.md) | A transfer is saved after a stop, and every new plan repeats the stale one | fixed |
 | [B2223](B2223-a-newcomer-outran-its-predecessors-link.md) | A storage newcomer rebuilt pieces that it could have copied | fixed |
+| [B2224](B2224-handovers-from-a-lagging-replica.md) | A lagging replica listed too few handovers | fixed |
+| [B2225](B2225-unwanted-transfers-piled-up.md) | Transfers that nobody awaited piled up in a client during an outage of storage | fixed |
+| [B2226](B2226-a-leaver-silenced-its-successor.md) | A lying leaver could keep a reader from ever asking its successor again | fixed |
+| [B2227](B2227-a-full-disk-stopped-every-command.md) | After a change of epoch, a full disk stopped every command in a gateway's folder | fixed |
+| [B2228](B2228-netting-without-a-stranger.md) | `netting draft --without` ignored a member that is not in the scheme | fixed |
+| [B2229](B2229-another-members-key.md) | Without `member`, TypeScript's `keyOutcome` can be shown another member's key | fixed |
+| [B2230](B2230-dispersers-use-up-the-spare.md) | Nine dispersers used up a small capacity, with no fault | fixed |
+| [B2231](B2231-a-given-up-block-was-served.md) | An orderer served blocks that a recovery had given up | fixed |
+| [B2232](B2232-a-bad-signature-hid-false-roots.md) | One bad signature hid an executor's false roots from `audit` | fixed |
+| [B2233](B2233-a-leavers-evidence-was-not-exported.md) | `evidence export` did not ask leavers | fixed |
+| [B2234](B2234-a-restart-cleared-the-alarm-of-a-fork.md) | A restart cleared the alarm of a fork | fixed |
+| [B2235](B2235-a-second-fork-left-no-evidence.md) | A fork in a later epoch left no evidence | fixed |
+| [B2236](B2236-false-roots-convicted-nobody.md) | An executor signed false roots, and nothing convicted it | fixed |
+| [B2240](B2240-a-long-failure-erased-attestations.md) | Reads that failed for over 30 s still erased attestations | fixed |
+| [B2241](B2241-a-salvaged-copy-went-unreplaced.md) | A damaged database was deleted before anything had replaced its history | fixed |
+| [B2242](B2242-ready-after-a-partial-check.md) | A node said `ready` after checking only a part of a large disk | fixed |
+| [B2243](B2243-inspect-passed-foreign-attestations.md) | `inspect` passed another executor's attestations | fixed |
+| [B2244](B2244-ready-without-a-checkpoint.md) | An executor said `ready` without a checkpoint that its peers had | fixed |
+| [B2245](B2245-a-restored-executor-passed-for-upgraded.md) | An executor on a backup of 0.2.0 said `ready` without its block log | fixed |
+| [B2246](B2246-a-draft-was-read-back-from-memory.md) | A new file was read back from memory before its source was deleted | fixed |
+| [B2247](B2247-the-scrubber-chased-new-pieces.md) | Under load a holder's scrubber never reached its older pieces | fixed |
+| [B2248](B2248-waiting-for-a-checkpoint-that-nobody-has.md) | A wiped executor waited for ever for a checkpoint that every peer had damaged | fixed |
+| [B2250](B2250-vouchers-were-not-logged.md) | A voucher was signed with no line in the access log | fixed |
+| [B2251](B2251-a-bound-within-a-millisecond.md) | A statement's bounds were cut to milliseconds | fixed |
+| [B2252](B2252-ready-while-nothing-could-be-signed.md) | `/ready` was 200 while nothing could be signed | fixed |
+| [B2253](B2253-a-wrong-pin-for-each-spelling.md) | A wrong PIN was offered once for each spelling of a token's URI | fixed |
+| [B2254](B2254-a-pause-widened-a-budget.md) | A pause widened a node's budget for catching up | fixed |
+| [B2255](B2255-shares-compared-only-with-the-first.md) | A merged benchmark compared starting balances only with the first share's | fixed |
+| [B2256](B2256-one-stuck-call-ended-all-signing.md) | One call that never returned ended all of an HSM's signing | fixed |
+| [B2257](B2257-a-slow-hsm-outlasted-the-wait.md) | A slow HSM kept a bulk long past its `wait` | fixed |
+| [B2258](B2258-an-attempt-with-nothing-to-send.md) | A begun bulk with nothing to send yet got 500 | fixed |
+| [B2259](B2259-errors-named-a-holds-parties.md) | Errors told a limited token the parties of another's hold | fixed |
+| [B2260](B2260-an-owners-refusal-held-up-a-whole-file.md) | A route's owner that declined kept a whole `pain.001` pending | fixed |
+| [B2261](B2261-route-commands-lost-an-edit.md) | `route` commands that ran at once lost each other's changes | fixed |
+| [B2262](B2262-a-routes-first-keys-were-always-named.md) | A route with several keys could not pay unless its owner's gateway had the first ones | fixed |
+| [B2263](B2263-a-row-with-spaces-was-skipped.md) | A row with spaces for separators was still taken for a title | fixed |
+| [B2264](B2264-an-earlier-releases-file-was-another.md) | A `pain.001` that an earlier release had paid got `DU01` in another order or spelling | fixed |
+| [B2265](B2265-follow-hung-in-a-write.md) | `follow` could hang in a write to a database that had stopped | fixed |
+| [B2266](B2266-a-token-cancelled-an-unknown-debtors-payment.md) | A token for one account cancelled another account's pending payment | fixed |
+| [B2267](B2267-follow-waited-with-a-retired-key.md) | `follow` waited for ever after its member's key was replaced | fixed |
+| [B2268](B2268-a-poolers-refusal-was-an-outage.md) | Behind PgBouncer, `follow` took a wrong password for an outage | fixed |
+| [B2270](B2270-a-copy-with-a-retired-node-did-not-start.md) | A copy of a local network that had replaced a node did not start | fixed |
+| [B2300](B2300-a-slow-gateway-refused-a-period.md) | A gateway with a slow clock refused a statement's period | fixed |
+| [B2320](B2320-keys-with-one-hash-code.md) | An amendment with crafted keys was costly to check | fixed |
+| [B2321](B2321-a-bridge-forced-a-recovery.md) | One lying executor could make a recovery need `--force`, which then lost a saved transfer | fixed |
+| [B2322](B2322-a-forced-recovery-never-planned.md) | `recovery stop --force` made no plan while ordering went on and an executor was silent | fixed |
+| [B2323](B2323-no-hard-links.md) | On a file system without hard links, no draft, order or recovery plan could be written | fixed |
+| [B2324](B2324-out-of-memory-never-ended.md) | `pay` never ended after it had run out of memory | fixed |
+| [B2325](B2325-replace-forgot-a-move.md) | `node replace` often made a folder with a node's old address | fixed |
+| [B2326](B2326-limits-that-no-machine-holds.md) | Executors on shared machines signed *ready* for a heap that no machine had | fixed |
 
 ## What the fixes cost together
 
