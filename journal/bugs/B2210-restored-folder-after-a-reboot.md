@@ -1,6 +1,6 @@
 # B2210: a node's restored folder went unnoticed after a reboot
 
-Suspected from [B75](B75-machine-snapshot.md), and shown by independent testing of the operator's tools, by a model.
+**Open in part:** see the end. Suspected from [B75](B75-machine-snapshot.md), and shown by independent testing of the operator's tools, by a model.
 
 ## How it showed
 
@@ -36,3 +36,10 @@ After a reboot these still pass: a snapshot of the file system, a copy from befo
 
 `VoteMarkFileTest`'s `restoredCopyIsOldAfterAReboot` and `backupThatIsWrittenOverTheFolderIsOldAfterAReboot` failed before, as did
 `LocalNetworkTest.theMarksOfACopyOfTheWholeNetworkAreBelievedButNotThoseOfOneRestoredNode`. Only ext4 was tried.
+
+## What is open
+
+Independent testing of the fix, by a model, brought two cases. `chown -R` of a local network passed for a copy of it, and so hid one restored node. Origins are now deleted only if none is original.
+
+The other remains. A node is copied elsewhere and runs there, and after a reboot the old folder is started. No byte of that folder has changed, so it cannot tell, as in B75. The manual has the operator empty its `mark/`.
+`VoteMarkFileTest.originalIsOldAfterARebootOnceItsCopyHasVoted` is expected to fail.

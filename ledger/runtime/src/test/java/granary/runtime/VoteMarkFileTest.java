@@ -13,6 +13,7 @@ import granary.protocol.port.Workers;
 import granary.runtime.disk.DiskFailedException;
 import granary.runtime.disk.Folders;
 import granary.runtime.disk.VoteMarkFile;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +170,16 @@ class VoteMarkFileTest {
         Files.delete(file());
 
         assertThat(open(mark()).wasInUse()).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "B2210", failsWith = "the original that was left behind")
+    void originalIsOldAfterARebootOnceItsCopyHasVoted() throws IOException {
+        mark().write(STAMP);
+        open(copy().voteMark(network, ORDERER)).write(new Stamp(5, 1), () -> {});
+        deleteNotes();
+
+        assertThat(open(mark()).found()).as("the original that was left behind").isNull();
     }
 
     @Test

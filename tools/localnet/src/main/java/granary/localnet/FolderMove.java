@@ -92,7 +92,7 @@ record FolderMove(NetworkFolder folder) {
         return ports;
     }
 
-    /** A copy that is brought up to date keeps its secret, and so its name, but has none of its own marks left. */
+    /** The name cannot tell: a change of owner makes a new one, and a copy that is brought up to date keeps its own. */
     private void vouchForMarksOfAWholeCopy(Genesis genesis) throws IOException {
         var origins = new ArrayList<MarkOrigin>();
         boolean hasOriginal = false;
@@ -100,7 +100,7 @@ record FolderMove(NetworkFolder folder) {
             origins.add(new MarkOrigin(home.files().voteMarkFile(home.seat()), genesis.network()));
             hasOriginal |= origins.getLast().isOriginal();
         }
-        if (isNewCopy() || !hasOriginal) {
+        if (!hasOriginal) {
             for (MarkOrigin origin : origins) {
                 origin.delete();
             }

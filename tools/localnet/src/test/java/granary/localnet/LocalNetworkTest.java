@@ -206,6 +206,7 @@ class LocalNetworkTest {
         writeAndReboot(copy, network, NodeId.ordering(0), stamp);
         Folders.delete(copy.home(orderer));
         var _ = copy(new NetworkFolder(original).home(orderer), "copy/nodes/ordering-1");
+        Files.setAttribute(copy.secret(), "unix:mode", 0400);
         LocalNetwork.openToResume(copy.dir(), _ -> {}).close();
         assertThat(copy.files(orderer).voteMark(network, orderer).read()).isNull();
     }

@@ -24,6 +24,7 @@ import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.util.List;
 import java.util.Map;
@@ -468,6 +469,41 @@ class ClosedHistoryTest {
         aged.node.disk().files().setRoom(Long.MAX_VALUE);
         aged.assertHoldsEverything(aged.node);
         assertThat(aged.node.monitor().metric("disk_losses")).isZero();
+    }
+
+    /** B2249. An earlier volume's file stands for the old one. */
+    @Test
+    void aFileOfAttestationsThatOutlivedItsDatabaseIsNotOverwritten() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        SimFiles files = aged.node.disk().files();
+        SimFiles.Contents old = files.durable().get(aged.awaitFile("attestations"));
+        var file = new Name("attestations", aged.world.genesis().volumes().of(aged.node.height()) + 1);
+        files.tamper(file, old.bytes().array());
+
+        aged.world.runFor(30_000);
+
+        assertThat(AgedLayer.listed(aged.node, file.kind())).contains(file);
+        assertThat(files.durable().values()).filteredOn(old::equals).hasSize(2);
+    }
+
+    @Test
+    @KnownBug(value = "B2249", failsWith = "the files that it serves")
+    void attestationsAreStillServedAfterTheLossOfTheDatabase() {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.world.runFor(50_000);
+        List<Name> before = AgedLayer.listed(aged.node, "attestations");
+        SimNetwork.Rule noBatches = aged.world
+                .links()
+                .drop(sent -> sent.to().equals(aged.node) && sent.carries(StorageMessage.Pieces.class));
+
+        aged.node.rollBack(aged.node.disk().copy().onlyFiles());
+        aged.awaitMetric(aged.node, "snapshot.adopted", 1);
+        noBatches.lift();
+        aged.world.runFor(20_000);
+
+        assertThat(AgedLayer.listed(aged.node, "attestations"))
+                .as("the files that it serves")
+                .containsAll(before);
     }
 
     private static SimNetwork.Rule withholdBatchesOf(AgedLayer aged, long height) {

@@ -199,7 +199,9 @@ final class FilingJob {
                 runCheck(kind.check(name.number()), synced, () -> {
                     if (areAllAvailable()) {
                         if (leavesRowsBehind) {
-                            SetAsideRows.keep(disk.files(), name);
+                            SetAsideRows.keep(disk.files(), name, true);
+                        } else if (kind.isLastCopy() && !FileCatalogue.FILED.has(disk, name)) {
+                            SetAsideRows.keep(disk.files(), name, false);
                         }
                         target.publish();
                         end(Ending.FILED);

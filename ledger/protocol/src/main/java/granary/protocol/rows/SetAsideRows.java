@@ -19,6 +19,9 @@ final class SetAsideRows {
     /** The longest such pause. A bad sector can hold up its disk for seconds. */
     private static final long MOST_PAUSE_MILLIS = 86_400_000;
 
+    /** Copies from this number on outlived their database. They may be of a branch that was given up, so they are only kept. */
+    private static final int FIRST_UNLISTED = Name.COPIES / 2;
+
     private final Host host;
     private final Disk database;
     private final RowLayout layout;
@@ -33,11 +36,11 @@ final class SetAsideRows {
     }
 
     /** Runs as a task. */
-    static void keep(ImmutableFiles files, Name name) {
-        Name first = name.aside(0);
-        List<Long> earlier = files.numbers(
-                first.kind(), first.number(), name.aside(Name.COPIES - 1).number());
-        files.setAside(name, earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - first.number()));
+    static void keep(ImmutableFiles files, Name name, boolean isListed) {
+        int first = isListed ? 0 : FIRST_UNLISTED;
+        long from = name.aside(first).number();
+        List<Long> earlier = files.numbers(name.aside(first).kind(), from, from + FIRST_UNLISTED - 1);
+        files.setAside(name, first + (earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - from)));
     }
 
     void readSoon() {
@@ -82,7 +85,7 @@ final class SetAsideRows {
     private Writes rowsOnlyIn(Name aside) {
         ImmutableFiles files = database.files();
         var found = new Writes();
-        if (!FileCatalogue.FILED.has(database, aside.original())) {
+        if (aside.number() % Name.COPIES >= FIRST_UNLISTED || !FileCatalogue.FILED.has(database, aside.original())) {
             return found;
         }
         boolean isSound = true;

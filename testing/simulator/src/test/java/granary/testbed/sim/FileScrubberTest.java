@@ -73,6 +73,21 @@ class FileScrubberTest {
         assertThat(lost).containsExactly(9L);
     }
 
+    @Test
+    void aPassGoesOnAcrossRestarts() {
+        write(10, 3 << 20);
+        for (int start = 0; start < 12; start++) {
+            node.restart();
+            world.runFor(2500);
+            node.disk().writeBack();
+        }
+
+        node.disk().files().rot(new Name(KIND, 9), -1);
+        world.runFor(8000);
+
+        assertThat(lost).containsExactly(9L);
+    }
+
     /** B2242. */
     @Test
     void everyStartReadsEveryByte() {
