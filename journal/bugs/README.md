@@ -446,7 +446,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2207](B2207-a-passing-error-erased-attestations.md) | Reads that failed for a few seconds erased sound attestations | fixed |
 | [B2208](B2208-one-key-signed-two-plans.md) | One key signed two plans for one stop | fixed |
 | [B2209](B2209-locales.md) | One locale category that is not installed made commands refuse arguments beyond ASCII | fixed |
-| [B2210](B2210-restored-folder-after-a-reboot.md) | A node's restored folder went unnoticed after a reboot | fixed |
+| [B2210](B2210-restored-folder-after-a-reboot.md) | A node's restored folder went unnoticed after a reboot | open |
 | [B2211](B2211-a-second-loss-raised-no-alert.md) | A node's second loss raised no alert | fixed |
 | [B2212](B2212-rekey-ignored-the-stored-secret.md) | `charter rekey` asked for a `payments.secret` that was there | fixed |
 | [B2213](B2213-follow-kept-a-copys-entries.md) | `follow` kept the entries of a copy of the ledger | fixed |
@@ -465,7 +465,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2226](B2226-a-leaver-silenced-its-successor.md) | A lying leaver could keep a reader from ever asking its successor again | fixed |
 | [B2227](B2227-a-full-disk-stopped-every-command.md) | After a change of epoch, a full disk stopped every command in a gateway's folder | fixed |
 | [B2228](B2228-netting-without-a-stranger.md) | `netting draft --without` ignored a member that is not in the scheme | fixed |
-| [B2229](B2229-another-members-key.md) | Without `member`, TypeScript's `keyOutcome` can be shown another member's key | fixed |
+| [B2229](B2229-another-members-key.md) | Without `member`, TypeScript's `keyOutcome` can be shown another member's key | open |
 | [B2230](B2230-dispersers-use-up-the-spare.md) | Nine dispersers used up a small capacity, with no fault | fixed |
 | [B2231](B2231-a-given-up-block-was-served.md) | An orderer served blocks that a recovery had given up | fixed |
 | [B2232](B2232-a-bad-signature-hid-false-roots.md) | One bad signature hid an executor's false roots from `audit` | fixed |
@@ -482,6 +482,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2246](B2246-a-draft-was-read-back-from-memory.md) | A new file was read back from memory before its source was deleted | fixed |
 | [B2247](B2247-the-scrubber-chased-new-pieces.md) | Under load a holder's scrubber never reached its older pieces | fixed |
 | [B2248](B2248-waiting-for-a-checkpoint-that-nobody-has.md) | A wiped executor waited for ever for a checkpoint that every peer had damaged | fixed |
+| [B2249](B2249-attestations-after-a-lost-database.md) | An executor that loses its database no longer serves its earlier attestations | open |
 | [B2250](B2250-vouchers-were-not-logged.md) | A voucher was signed with no line in the access log | fixed |
 | [B2251](B2251-a-bound-within-a-millisecond.md) | A statement's bounds were cut to milliseconds | fixed |
 | [B2252](B2252-ready-while-nothing-could-be-signed.md) | `/ready` was 200 while nothing could be signed | fixed |
