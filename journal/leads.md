@@ -61,5 +61,9 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 - Two signers of one *read-only* draft share their lock, so one signature may be lost. `trade submit` would then name it.
 - A copied or hard-linked governance key has notes of its own, and so can sign a second plan.
 - An ISO id of over 17 characters beyond the BMP is refused, though the standard allows 35.
-- `/v1/drafts` dates a draft by the gateway's clock alone.
+- `/v1/drafts` dates a draft by the gateway's clock alone. A key file of mode 644 makes a draft a 500, and `open-account` after a member's highest number is a 400.
+- A finished `account import`, repeated with another accounts key, says that an account was not imported as its row says.
+- A route's owner that is away holds up a file's domestic payments.
+- `DatabaseCheck` retries damaged closed rows without limit. Evidence, and the open volume's attestations, are not salvaged.
+- Nothing recomputes a checkpoint that every executor has lost. No alert counts damaged files of history. A full disk can leave an empty key file.
 - An `ibans.csv` that is cut inside its last number looks like a whole one with no line end.
