@@ -1393,7 +1393,7 @@ Models that wrote none of the changes read them. Those that are not listed were 
 | `ForkStorm`, `PastLies` | Accepted. The first should fall back only on `unsafe-layer`, and no test pins the second |
 | `RecordMerger` no longer compared starting balances | Weaker. It now compares what the reader asked for |
 
-These await a second reader:
+Second readers found these as strict, except that the first left a gap, which the second closes:
 
 - Nemesis takes `look-up` for a reused key, and for a bad bulk whose note was not saved in time. It still demands that the request never ran. It ends a `transfer` that exits with 3 for a proven conflict. Both answers changed with B2032 and B2037, and the old checks failed on them.
 - That left nothing that demanded `corrected` of a bad bulk. Now only `corrected` ends one, and `look-up` has it sent again, as `same` always did. After the faults, four new ones must get `corrected` and no `look-up`.
@@ -1403,3 +1403,13 @@ These await a second reader:
 - `EpochLinksTest`'s charter lapses in a day, since B2007 refuses one that never does. TypeScript's `replacement.test.ts` expects B2204's exit code.
 - The fuzzer's recording makes four messages by hand that its run no longer happens to supply.
 - `BankFilesIT`'s `aRejectionStandsWhenItsCauseHasGone` uses `AM04`, since a missing IBAN is no longer final.
+
+| Later change | Verdict |
+|---|---|
+| `ChaosRun` ends some seeds with a `RestoreStorm` | **Weaker:** it took the fork storm from two pinned seeds. It now ends only runs that draw no fork storm |
+| `FileScrubberTest` reads every byte at a start | **Weaker:** nothing needed the cursor to outlast a restart. `aPassGoesOnAcrossRestarts` now does |
+| The traitors' drill waits for the evidence | Eased in timing, with a stricter check of progress. Accepted |
+| Nemesis counts a salvaging node as still lost, and it and `SimFiles.hasRot` skip files that were set aside | Slightly eased |
+| `UnpaidAnswersIT.everyNumberThatTheGatewayChoosesIsGuarded` looks each number up in the log | A fair replacement, but slightly looser: any earlier use of a number's key passes |
+| `faulty-hsm.c` fails `C_SignInit` after a restart | Realistic, and no assertion changed |
+| `HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` lost its case for a login | The reader found that case to contradict P49. Nobody else has read its replacement |

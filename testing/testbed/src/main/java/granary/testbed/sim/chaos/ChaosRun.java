@@ -143,12 +143,12 @@ public final class ChaosRun {
         try {
             rage();
             long savedHeight = recover(breakForGood());
-            if (seed >= FIRST_SEED_WITH_RESTORE_STORMS && seed % 7 < 2) {
-                revivals.forEach(Runnable::run);
-                new RestoreStorm(chaos, this::saveOneMore).run(seed % 7 == 1);
-            } else if (world.random().nextInt(3) == 0) {
+            if (world.random().nextInt(3) == 0) {
                 revivals.forEach(Runnable::run);
                 new ForkStorm(chaos, savedHeight, this::saveOneMore).run();
+            } else if (seed >= FIRST_SEED_WITH_RESTORE_STORMS && seed % 7 < 2) {
+                revivals.forEach(Runnable::run);
+                new RestoreStorm(chaos, this::saveOneMore).run(seed % 7 == 1);
             }
         } catch (Violation | RuntimeException e) {
             failure = e;
