@@ -24,6 +24,7 @@ Every edit opens a version, and a file is an edit only if it is later than the l
 
 Any other file still gets its answer if it has nothing left to pay, and otherwise stops. The note is written before the ledger is asked anything, so a file that fails its check still sends nothing.
 A time of change counts as no later than its version's opening, or a file from another zone would block every edit for hours.
+That testing also had the edit fail its check. So a file that the run has never had stops too if the folder has a note of one that was both saved and tried after it. `touch` overrides that. `anEditThatFailedItsCheckTooStillStopsTheOldFile` failed without this rule.
 A version that 936464d3 opened counts as saved and tried at its opening.
 
 These were rejected:
@@ -35,11 +36,10 @@ These were rejected:
 
 ## Still open
 
-Independent testing of this fix, by a model, showed the first two. In each, the old file never opened a version, and pays the removed row.
+Independent testing of this fix, by a model, showed the first. In each, the old file never opened a version, and pays the removed row.
 
-- The edit failed its check too, and the old file is retried first. Stopping for any later note was not tried: it would also stop a sound file while a longer one waits for funds. `RacingRuns.anEditThatFailedItsCheckTooStillStopsTheOldFile` is expected to fail.
 - The first try met an outage, so its note is of the bytes, and the new export differs by a byte. A digest of the sorted cells has not been tried.
-- The edit only takes back what a failed file added. Letting it open a version was built and removed again, since a plain copy of the finished file then ended a real edit for good.
+- The edit only takes back what a failed file added. Letting it open a version was built and removed again, since a plain copy of the finished file then ended a real edit for good. `RacingRuns.anEditThatOnlyTakesBackAFailedAdditionStopsIt` is expected to fail.
 - By reading: the old file is dated ahead of the ledger, and this folder has no note of it.
 
 ## What cannot be told from an edit

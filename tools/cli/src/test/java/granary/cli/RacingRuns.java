@@ -211,6 +211,19 @@ abstract class RacingRuns {
 
     @Test
     @KnownBug(value = "B2091", failsWith = "the removed row's payee")
+    void anEditThatOnlyTakesBackAFailedAdditionStopsIt() throws IOException {
+        payAnew("taken-back", 252, 253).done();
+        Path longer = save("longer.csv", 252, 253, 254);
+        granary.run("account freeze 254").done();
+        granary.run("pay %s --run taken-back", longer).wasStoppedInDoubt("frozen");
+        payAnew("taken-back", 252, 253).done();
+        granary.run("account thaw 254").done();
+        granary.run("pay %s --run taken-back", longer);
+
+        assertThat(gains(254)).as("the removed row's payee").containsExactly(0L);
+    }
+
+    @Test
     void anEditThatFailedItsCheckTooStillStopsTheOldFile() throws IOException {
         Path old = save("both.csv", 249, 250, 251);
         granary.run("account freeze 250").done();

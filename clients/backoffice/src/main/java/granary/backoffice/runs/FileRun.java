@@ -99,6 +99,13 @@ public final class FileRun {
                     ? RunStoppedException.savedEarlier(name, last)
                     : RunStoppedException.replaced(name);
         }
+        if (!history.hasHad(rows.digest())
+                && tally.strays().isEmpty()
+                && !owedIn(tally).isEmpty()) {
+            tried.unsentEditOf(dates, rows.digest()).ifPresent(edit -> {
+                throw RunStoppedException.savedEarlier(name, edit);
+            });
+        }
         return new Look(history, tally, dates);
     }
 

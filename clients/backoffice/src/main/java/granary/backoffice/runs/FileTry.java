@@ -97,6 +97,17 @@ public final class FileTry {
                 .filter(dates -> dates.savedMillis() < savedMillis);
     }
 
+    /** Returns the dates of an edit of this file that the folder has seen and the ledger has not, unless it is dated ahead. */
+    Optional<FileDates> unsentEditOf(FileDates own, Fingerprint rows) {
+        return notes.all().entrySet().stream()
+                .filter(note -> !note.getKey().equals(rows.toString()))
+                .map(Map.Entry::getValue)
+                .filter(other -> other.wasSavedAfter(own)
+                        && other.wasTriedAfter(own)
+                        && other.savedMillis() <= System.currentTimeMillis())
+                .findFirst();
+    }
+
     private static long savedMillisOf(Path file) {
         try {
             return Files.getLastModifiedTime(file).toMillis();

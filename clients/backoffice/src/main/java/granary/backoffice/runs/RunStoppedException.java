@@ -26,7 +26,7 @@ public final class RunStoppedException extends RuntimeException {
 
     static RunStoppedException savedEarlier(String name, FileDates last) {
         return new RunStoppedException("""
-                this file was saved before the one that the run %s has now, which is dated %s, so nothing more was signed.
+                this file was saved before the last one that the run %s was given, which is dated %s, so nothing more was signed.
                 Go on with that one. If this one is the edit after all, save it again, or give it a later time with touch""".formatted(name, Instant.ofEpochMilli(last.savedMillis())));
     }
 
