@@ -55,6 +55,7 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 - Retries in an outage may fill a member's watches. Four cores did not show it.
 - Above about 315,000 a second, a full block's results may not fit in an answer, and `EntryLog.expect` may overflow. Above about 89,000, a payee's receipt may be charged too little.
 - An index of 0.2.0 with blocks that were given up.
+- After B2326, `status` advises a restart that cannot give the heap.
 - A pending charter raises an orderer's heap with no cap.
 - A liar's short answers may win every hedge of `BlockDescent` on a slow link.
 - An ended incarnation's timers may keep its ledger in memory.

@@ -23,7 +23,7 @@ By reading only: an executor that is far behind, or runs a release from before B
 
 - The stop is synced with the promise, and passed on to a peer as soon as its link is up. It has a record of its own, so an earlier release can still read the promise.
 - The planner first looks for n − f whole reports that have adopted nothing.
-- It leaves out, and names, an executor whose adopted block gives up what more than f others say is confirmed. That block can have no handover. A forced plan needs this rule, since its reports are not whole.
+- It leaves out, and names, an executor whose adopted block gives up what more than f others say is confirmed. The honest ones among those refuse it. A second reader, a model, noted that a liar may be one of them. So with a liar and a lost disk at once, of four, the planner can pass over an honest adopter, which could give a second handover. That was not run. A forced plan needs this rule, since its reports are not whole.
 - A refusal is a report of round zero, which no plan can use. `enact` names whoever refused, and exits with 1 once more than f have. `read` names those on whose word a plan is repeated.
 - A peer's word that it has stopped counts only while its link lasts. Spin found the need: two disks that were lost and refilled in turn, and then a liar, gave up a confirmed block (`word-outlasts-link`).
 
