@@ -114,9 +114,7 @@ class HsmKeysIT {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            names = {"RESTARTED", "SLOW_START", "SLOW_LOGIN"},
-            mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(names = "RESTARTED", mode = EnumSource.Mode.EXCLUDE)
     void faultGivesAnErrorToEveryCallerAndThenPasses(Fault fault) throws IOException {
         StoredKey key = newKey();
         hsm.begin(fault);
@@ -150,10 +148,10 @@ class HsmKeysIT {
 
     /** A late login may yet be a rejection, and a second start would undo the first. */
     @ParameterizedTest
-    @EnumSource(names = {"SLOW_LOGIN", "SLOW_START"})
-    void aLoginOrAStartIsNotRepeatedWhileItIsUnanswered(Fault slow) throws IOException {
+    @EnumSource
+    void aLoginOrAStartIsNotRepeatedWhileItIsUnanswered(SoftHsm.Delay slow) throws IOException {
         StoredKey key = newKey();
-        long before = slow == Fault.SLOW_LOGIN ? hsm.logins() : hsm.starts();
+        long before = slow == SoftHsm.Delay.SLOW_LOGIN ? hsm.logins() : hsm.starts();
         hsm.begin(slow);
         hsm.begin(Fault.RESTARTED);
         try {
@@ -162,7 +160,8 @@ class HsmKeysIT {
                 assertThat(catchThrowable(key::check)).isNotNull();
             }
 
-            assertThat(slow == Fault.SLOW_LOGIN ? hsm.logins() : hsm.starts()).isEqualTo(before + 1);
+            assertThat(slow == SoftHsm.Delay.SLOW_LOGIN ? hsm.logins() : hsm.starts())
+                    .isEqualTo(before + 1);
         } finally {
             hsm.end(slow);
         }

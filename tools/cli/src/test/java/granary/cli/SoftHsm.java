@@ -20,12 +20,16 @@ final class SoftHsm {
 
     enum Fault {
         STALLED,
-        SLOW_START,
-        SLOW_LOGIN,
         UNPLUGGED,
         RESTARTED,
         LOCKED,
         CORRUPTING
+    }
+
+    /** These show only when the library starts again. */
+    enum Delay {
+        SLOW_START,
+        SLOW_LOGIN
     }
 
     private final Path dir;
@@ -67,11 +71,11 @@ final class SoftHsm {
                 .formatted(key, dir.resolve("faulty.so"), pinFile());
     }
 
-    void begin(Fault fault) throws IOException {
+    void begin(Enum<?> fault) throws IOException {
         Files.writeString(fileOf(fault), "");
     }
 
-    void end(Fault fault) throws IOException {
+    void end(Enum<?> fault) throws IOException {
         Files.deleteIfExists(fileOf(fault));
     }
 
@@ -116,7 +120,7 @@ final class SoftHsm {
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     }
 
-    private Path fileOf(Fault fault) {
+    private Path fileOf(Enum<?> fault) {
         return dir.resolve(fault.name().toLowerCase(Locale.ROOT));
     }
 }
