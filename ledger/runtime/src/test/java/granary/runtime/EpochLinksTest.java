@@ -118,7 +118,8 @@ class EpochLinksTest {
 
         var _ = enactReplacement();
 
-        assertThat(Probe.next(thief.disconnected)).isEqualTo(STAYER);
+        // It may also have dialled an orderer, while the stayer was not yet up.
+        await(() -> thief.disconnected.contains(STAYER));
         Probe owner = net.client(net.genesis, next, STAYER);
         awaitEpoch(owner, 1);
         assertThat(heardIn).containsExactly(0L);
