@@ -40,7 +40,11 @@ Independent testing of this fix, by a model, showed the first. In each, the old 
 
 - The first try met an outage, so its note is of the bytes, and the new export differs by a byte. A digest of the sorted cells has not been tried.
 - The edit only takes back what a failed file added. Letting it open a version was built and removed again, since a plain copy of the finished file then ended a real edit for good. `RacingRuns.anEditThatOnlyTakesBackAFailedAdditionStopsIt` is expected to fail.
-- By reading: the old file is dated ahead of the ledger, and this folder has no note of it.
+- A third round of such testing showed two more. The edit failed for a typing error, and `CsvRun` dropped its note. Or both failed their check, and the old file is dated ahead. No fix has been tried.
+- By reading: the old file had begun to pay, and its edit failed its check.
+
+That round also showed a cost. If a run goes from `{A}` to `{A, B}`, and B is refused, a new copy of `{A}` counts as removing B, and so does `{A}` itself if it is dated ahead. B then needs a new run.
+We took that rule out, and put it back: `aRefusedRowCanBeRemovedThoughThatLeavesAnEarlierFile` needs it, and a copy cannot be told from that edit.
 
 ## What cannot be told from an edit
 
