@@ -50,6 +50,8 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 
 ## Not yet settled
 
+- Under [another schedule](bugs/B2240-a-long-failure-erased-attestations.md), light members waited 2.05 s in `NoCliffTest`'s overload, and a snapshot of 33 MB took 40.2 MB. Both tests may hold only for some seeds.
+- `InterbankIT.aRoutesOwnerThatIsSlowHoldsUpNoOtherSendersFile` failed once, at a load average of about 250. Its file had probably used up its 5 s before the owner was asked.
 - A chaos seed, 619 of the size `between`, that failed once. A real executor that once signed other roots. The four unexplained failures of the full-size runs and drills.
 - Forgeries with retired keys, junk against the early fetches' budget, and repair under a heavy flood, on real processes. The simulator's `OutrunRepairTest` has the last.
 - Retries in an outage may fill a member's watches. Four cores did not show it.

@@ -24,3 +24,8 @@ A file with lasting damage stays on the disk.
 ## Test
 
 `ClosedHistoryTest.attestationsComeBackOnceTheirFileCanBeReadAgain`, which failed before.
+
+## A timer that upset two load tests
+
+At first every executor looked for such files 10 s after its start, whether it had any or not. Each timer draws from the simulator's generator, so every later draw changed. `NoCliffTest` then gave light members 2,046 ms, where it had given 1,827 and allows 2,000. `TransfersBesideStateSyncTest` sent 40.2 MB, where it allows 40.
+The timer is now set only if there is such a file, and both tests pass unchanged. That restores their schedules, and does not explain the other one, which is [a lead](../leads.md).

@@ -63,7 +63,7 @@ public final class ClosedHistory {
                         kinds.stream().map(ClosedRows::layout).toList())
                 .start();
         databaseCheck.start();
-        setAside.forEach(SetAsideRows::readSoon);
+        setAside.forEach(SetAsideRows::start);
         new DatabaseScrubber(host, disk).start();
         host.clock().every(IDLE_MILLIS, this::exchangeWithReaders);
         host.clock().after(IDLE_MILLIS, () -> takeTurn(0));

@@ -43,6 +43,12 @@ final class SetAsideRows {
         files.setAside(name, first + (earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - from)));
     }
 
+    void start() {
+        if (!numbersOf(asideKind()).isEmpty()) {
+            readSoon();
+        }
+    }
+
     void readSoon() {
         pauseMillis = LEAST_PAUSE_MILLIS;
         if (!isReading) {
@@ -56,12 +62,16 @@ final class SetAsideRows {
         timer = host.clock().after(pauseMillis, () -> {
             isReading = true;
             pauseMillis = Math.min(2 * pauseMillis, MOST_PAUSE_MILLIS);
-            String kind = layout.nameOf(0).aside(0).kind();
+            String kind = asideKind();
             host.workers().runInBackground(() -> numbersOf(kind), numbers -> read(kind, numbers, 0));
         });
     }
 
-    /** Runs as a task. A node that has filed nothing has no use for any of them. */
+    private String asideKind() {
+        return layout.nameOf(0).aside(0).kind();
+    }
+
+    /** A node that has filed nothing has no use for any of them. */
     private List<Long> numbersOf(String asideKind) {
         return FileCatalogue.FILED
                         .between(database, layout.kind(), 0, Long.MAX_VALUE, 1)
