@@ -1412,4 +1412,6 @@ Second readers found these as strict, except that the first left a gap, which th
 | Nemesis counts a salvaging node as still lost, and it and `SimFiles.hasRot` skip files that were set aside | Slightly eased |
 | `UnpaidAnswersIT.everyNumberThatTheGatewayChoosesIsGuarded` looks each number up in the log | A fair replacement, but slightly looser: any earlier use of a number's key passes |
 | `faulty-hsm.c` fails `C_SignInit` after a restart | Realistic, and no assertion changed |
-| `HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` lost its case for a login | The reader found that case to contradict P49. Nobody else has read its replacement |
+| `HsmKeysIT.aCallThatNeverReturnsCostsOnlyTime` lost its case for a login | The reader found that case to contradict P49. Another accepted its replacement |
+| `EpochLinksTest` waits for the stayer's link to end, and no longer demands that it ends first | The old order was wrong since B2125, and failed by chance. As strict for its purpose |
+| `InterbankIT` fails at once if a file ends before its owner is asked | As strict. It can still fail under load |
