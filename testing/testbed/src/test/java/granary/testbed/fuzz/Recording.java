@@ -14,6 +14,7 @@ import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Ready;
 import granary.protocol.charter.ReadySignatures;
 import granary.protocol.charter.SignedAddress;
+import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
@@ -146,6 +147,7 @@ final class Recording implements Observer {
                 new ChainMessage.Notarized(
                         block,
                         new VoteCertificate(notarize, ledger.world().keys().quorum(Layer.ORDERING, notarize))),
+                new ExecutionMessage.Chunk(1, 0, 1, Bytes.wrap(block.encode())),
                 new ExecutionMessage.ChunkBusy(1, 10),
                 new ExecutionMessage.ChunkCancel(1),
                 new ClientMessage.Displaced(ledger.execution()
