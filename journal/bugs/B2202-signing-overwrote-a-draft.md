@@ -14,7 +14,7 @@ While `trade sign` waited for its yes, another party signed the file, and that s
 
 `trade sign`, `netting sign` and `trade renew` lock the file, read it again, and refuse another body. A signature is added to those that are there by then. A new draft is created only if its name is free, atomically.
 
-A lock file beside the draft was rejected, since it would stay in the parties' shared folder. A read-only draft can take only a shared lock, so its signers can still race between that read and the write. `route add` and `remove` have the same kind of race, and were not changed.
+That left the signers of a read-only draft to race, which is [B2390](B2390-signers-of-a-read-only-draft.md).
 
 ## Cost
 

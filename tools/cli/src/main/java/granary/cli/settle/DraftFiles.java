@@ -1,8 +1,5 @@
 package granary.cli.settle;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.UserFiles;
 import granary.client.trade.Draft;
@@ -14,11 +11,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -68,38 +61,20 @@ final class DraftFiles {
         return update(shown, file, present -> present.signedBy(signers));
     }
 
-    private static synchronized Draft update(Draft shown, Path file, UnaryOperator<Draft> change) {
-        boolean isReadOnly = !Files.isWritable(file);
+    private static Draft update(Draft shown, Path file, UnaryOperator<Draft> change) {
         try {
-            while (true) {
-                Object version = versionOf(file);
-                try (var channel = FileChannel.open(file, READ, isReadOnly ? READ : WRITE);
-                        var _ = channel.lock(0, Long.MAX_VALUE, isReadOnly)) {
-                    // Whoever had the lock before has replaced the file. Opening it again to read it would release the
-                    // lock.
-                    if (version.equals(versionOf(file))) {
-                        String text = new String(
-                                Channels.newInputStream(channel).readNBytes(UserFiles.MAX_BYTES),
-                                StandardCharsets.UTF_8);
-                        Draft present = Draft.read(
-                                text, new Verifier(shown.proofBundle().epoch(), Ed25519.SCHEME));
-                        if (!present.key().equals(shown.key())) {
-                            throw new SetupException(
-                                    file + " has become another draft meanwhile, so it was left as it is");
-                        }
-                        Draft changed = change.apply(present);
-                        UserFiles.writeOrFail(file, textOf(changed));
-                        return changed;
-                    }
+            return EditLock.holding(file, () -> {
+                Draft present = read(file, shown.proofBundle().epoch());
+                if (!present.key().equals(shown.key())) {
+                    throw new SetupException(file + " has become another draft meanwhile, so it was left as it is");
                 }
-            }
+                Draft changed = change.apply(present);
+                UserFiles.writeOrFail(file, textOf(changed));
+                return changed;
+            });
         } catch (IOException e) {
-            throw SetupException.unreadable(file, e);
+            throw new SetupException("cannot write " + file + ": " + e, e);
         }
-    }
-
-    private static Object versionOf(Path file) throws IOException {
-        return Files.readAttributes(file, "fileKey,lastModifiedTime,size");
     }
 
     static String nextStep(Draft draft, Path file) {

@@ -1,0 +1,9 @@
+# B2390: signers of one read-only draft lost each other's signatures
+
+**Fixed.** Found by reading the code, by a model.
+
+A read-only file can take only a shared lock, and yet can be replaced. So signers who answered at once each said "Signed", and the file kept fewer signatures. Another user's file in a shared folder is such a file.
+
+They now lock `.granary-edit.lock` in the draft's folder, which anybody may write and whose holder deletes it. A signer that is killed leaves it, and the next one uses it. The lock on the draft itself is gone.
+
+Test: `EditLockTest`, with three processes.
