@@ -14,6 +14,7 @@ import granary.member.charter.RecoveryDraft;
 import granary.member.charter.RecoverySteps;
 import granary.member.charter.SignedPlans;
 import granary.member.charter.TermsChange;
+import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
@@ -115,8 +116,7 @@ public final class RecoveryCommand extends BaseCommand {
 
         @Override
         public Integer call() {
-            Path own = Objects.requireNonNullElseGet(
-                    genesisFile, () -> common.dir().resolve("genesis.json"));
+            Path own = ownGenesis();
             Genesis genesis = GenesisFile.readAgreed(own);
             RecoveryDraft draft = RecoveryDraft.read(file, genesis)
                     .seenBy(DirectorySource.besideGenesis(genesis, own)
@@ -125,6 +125,10 @@ public final class RecoveryCommand extends BaseCommand {
             return draft.flaw(System.currentTimeMillis())
                     .map(flaw -> refused(common, flaw))
                     .orElseGet(() -> take(draft));
+        }
+
+        Path ownGenesis() {
+            return Objects.requireNonNullElseGet(genesisFile, () -> common.dir().resolve("genesis.json"));
         }
 
         abstract int take(RecoveryDraft draft);
@@ -170,11 +174,14 @@ public final class RecoveryCommand extends BaseCommand {
                 return refused(common, "its plan is forced. Read it, and give --force if you agree");
             }
             UserFiles.requireWritable(file);
-            RecoveryDraft signed = draft.signedWith(
-                    key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key));
+            Signer signer = key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key);
+            RecoveryDraft signed = draft.signedWith(signer);
             RecoveryPlan plan = draft.plan();
             if (plan != null
-                    && !new SignedPlans(key == null ? common.dir().resolve("member.key") : key)
+                    && !new SignedPlans(
+                                    key == null ? common.dir().resolve("member.key") : key,
+                                    signer.publicKey(),
+                                    ownGenesis())
                             .claim(
                                     draft.epoch().number(),
                                     plan.adoption().round(),

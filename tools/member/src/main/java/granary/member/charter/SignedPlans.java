@@ -2,16 +2,21 @@ package granary.member.charter;
 
 import granary.member.ceremony.PublicFiles;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.PublicKey;
 import granary.runtime.SetupException;
 import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The notes beside a governance key of the plans that it has signed. Two plans in one round could split the executors for good. */
-public record SignedPlans(Path keyFile) {
+/**
+ * The notes of the plans that a governance key has signed. Two plans in one round could split the executors for good.
+ * One note is beside the key's file. Another is beside the signer's genesis, where every copy of the key finds it.
+ */
+public record SignedPlans(Path keyFile, PublicKey key, Path genesisFile) {
     record Document(String block) {}
 
     /** Notes the plan, and returns true, unless the key has signed another in that round. */
@@ -20,7 +25,13 @@ public record SignedPlans(Path keyFile) {
         String suffix = ".plan-" + epoch + "-" + round;
         // Earlier releases put the note beside a link to the key.
         Path asTyped = Path.of(keyFile + suffix);
-        return (Files.notExists(asTyped) || claim(asTyped, signed)) && claim(Path.of(realKeyFile() + suffix), signed);
+        Path besideKey = Path.of(realKeyFile() + suffix);
+        Path besideGenesis = genesisFile.resolveSibling(key + suffix);
+        // A plan that is refused must leave no note.
+        return Stream.of(asTyped, besideKey, besideGenesis)
+                        .allMatch(note -> Files.notExists(note) || claim(note, signed))
+                && (!Files.isWritable(genesisFile.toAbsolutePath().resolveSibling(".")) || claim(besideGenesis, signed))
+                && claim(besideKey, signed);
     }
 
     private Path realKeyFile() {
