@@ -129,6 +129,21 @@ class AccountImportIT extends GatewayFixture {
     }
 
     @Test
+    void theGreatestBalancesFitAndAFolderWithAnotherAccountsKeyIsToldOfThat(@TempDir Path elsewhere)
+            throws IOException {
+        write(rows(3, serial -> serial + ",USD,92233720368547758.07,,"));
+        bank.run(IMPORT).done();
+        Terminal other = copyOfTheKeys(elsewhere);
+        other.offline("key new another").done();
+        Files.move(
+                other.dir().resolve("keys/another.key"),
+                other.dir().resolve("accounts.key"),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        other.run("account import " + bank.dir().resolve("accounts.csv")).wasStoppedInDoubt("another accounts.key");
+    }
+
+    @Test
     void anAccountThatAnotherOpensAfterTheCheckIsNeitherPaidIntoNorTakenForImported()
             throws IOException, InterruptedException {
         write(rows(30_000, serial -> serial + ",USD,1,,"));

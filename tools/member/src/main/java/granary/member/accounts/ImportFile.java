@@ -110,7 +110,7 @@ public final class ImportFile {
             bad.check(lineOf(row.account()), () -> {
                 if (existing.contains(row.account())) {
                     throw new MalformedException(
-                            "account %d exists already, and was not imported as this row says. Put the row back as it was, or take it out"
+                            "account %d exists already, and was not imported as this row says, or was imported with another accounts.key. Put the row back as it was, name that key in it, or take it out"
                                     .formatted(row.account()));
                 }
                 if (row.balance() > 0) {
