@@ -104,7 +104,7 @@ class BankFileEnquiriesIT extends GatewayFixture {
     @Test
     void aCancelledIdNeverPaysUnderAnyNameOfItsDebtor() throws IOException {
         var payments = List.of(new Payment("A", payee, "1"), new Payment("B", payee, "2"));
-        Files.writeString(ibans, "iban,account\n" + iban + "," + payer);
+        Files.writeString(ibans, "iban,account\n" + iban + "," + payer + "\n");
         for (int round = 0; round < 2; round++) {
             assertThat(gateway.delete(FILES + "never").ok().get("state").asString())
                     .isEqualTo("cancelled");
@@ -114,7 +114,7 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(pay(paying("never", payer, payments)).statuses()).isEqualTo("RJCT DS02");
         assertThat(pay(paying("without-A", payer, payments)).statuses()).isEqualTo("PART RJCT DS02 ACSC");
         long successor = funded();
-        Files.writeString(ibans, "iban,account\n" + iban + "," + successor);
+        Files.writeString(ibans, "iban,account\n" + iban + "," + successor + "\n");
         gateway.delete(endToEnd(successor, "B")).problem("key-used");
         assertThat(pay(byIban(paying("moved-A", payer, payments))).statuses()).isEqualTo("RJCT RJCT DS02 RJCT DU04");
         assertThat(gateway.balance(payee)).isEqualTo("2.00");
@@ -247,7 +247,7 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(first.status()).isEqualTo(202);
         assertThat(BankMessage.of(first.text()).statuses()).isEqualTo("PDNG PDNG AC03 ACSC");
 
-        Files.writeString(ibans, "iban,account\n" + iban + "," + other);
+        Files.writeString(ibans, "iban,account\n" + iban + "," + other + "\n");
         assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC ACSC");
     }
 
@@ -287,7 +287,7 @@ class BankFileEnquiriesIT extends GatewayFixture {
         String dear = paying("dear", payer, List.of(new Payment("B", payee, "1500")));
         BankMessage first = pay(dear);
         gateway.signed(TRANSFERS, transfer(funded(), payer, "1000.00")).ok();
-        Files.writeString(ibans, "iban,account\n" + iban + "," + payer);
+        Files.writeString(ibans, "iban,account\n" + iban + "," + payer + "\n");
         assertThat(pay(twins).statuses()).isEqualTo("RJCT DU04");
 
         String all = "//GrpHdr/MsgId | //Cd | //AddtlInf";

@@ -259,6 +259,6 @@ class BankFileReplicasIT extends ReplicasFixture {
     }
 
     private static void giveIban(Path dir, long holder) throws IOException {
-        Files.writeString(dir.resolve("ibans.csv"), "iban,account\n" + IBAN + "," + holder);
+        Files.writeString(dir.resolve("ibans.csv"), "iban,account\n" + IBAN + "," + holder + "\n");
     }
 }

@@ -310,10 +310,10 @@ class BankFilesIT extends GatewayFixture {
         String file = paying("moved-%d", payer, List.of(new Payment("moved", payee, "1")))
                 .replace("<Othr><Id>" + payer + "</Id></Othr>", "<IBAN>" + iban + "</IBAN>");
         Path table = network.dir().resolve("ibans.csv");
-        Files.writeString(table, iban + "," + payer);
+        Files.writeString(table, iban + "," + payer + "\n");
         assertThat(pay(file.formatted(1)).statuses()).isEqualTo("ACSC ACSC");
 
-        Files.writeString(table, iban + "," + successor);
+        Files.writeString(table, iban + "," + successor + "\n");
         assertThat(pay(file.formatted(2)).statuses()).isEqualTo("RJCT RJCT DU04");
         Files.delete(table);
         assertThat(pay(file.formatted(3)).statuses()).isEqualTo("RJCT RJCT DU04");
@@ -332,7 +332,7 @@ class BankFilesIT extends GatewayFixture {
         Path table = network.dir().resolve("ibans.csv");
         Files.write(table, List.of(ibans.get(0) + "," + payer, ibans.get(1) + "," + payer));
         assertThat(pay(file.formatted("first")).statuses()).isEqualTo("ACSC ACSC");
-        Files.writeString(table, ibans.get(2) + "," + payer);
+        Files.writeString(table, ibans.get(2) + "," + payer + "\n");
         assertThat(pay(file.formatted("again").replace(number, "<IBAN>" + ibans.get(2) + "</IBAN>"))
                         .statuses())
                 .isEqualTo("RJCT RJCT AM05");

@@ -46,7 +46,7 @@ class OldBankFilesIT {
                     .isEqualTo("RJCT RJCT AM05 RJCT DU04 RJCT AM04");
             ledger.granary.run("payment cancel --message BY-COMMAND").json(ExitCode.REFUSED);
             if (journalIsLost) {
-                Files.writeString(ledger.granary.dir().resolve("ibans.csv"), "DE021001,220");
+                Files.writeString(ledger.granary.dir().resolve("ibans.csv"), "DE021001,220\n");
                 String moved = BankMessage.paying(
                                 "MOVED", 220, List.of(new BankMessage.Payment("TICKET-2", 221, "77.00")))
                         .replace("<Othr><Id>220</Id></Othr>", "<IBAN>DE021001</IBAN>");

@@ -28,6 +28,8 @@ public final class IbanTable {
 
     private final Map<String, Long> accounts = new HashMap<>();
     private final Map<Long, List<String>> ibans = new HashMap<>();
+    private String lastIban = "";
+    private boolean mayBeCut;
 
     private IbanTable() {}
 
@@ -36,8 +38,10 @@ public final class IbanTable {
         var table = new IbanTable();
         if (!Files.notExists(file)) {
             var bad = new BadRows(file);
-            TABLE.read(file, bad, IbanTable::iban, (row, iban) -> table.add(iban, row.number("account")));
+            Optional<String> unended =
+                    TABLE.read(file, bad, IbanTable::iban, (row, iban) -> table.add(iban, row.number("account")));
             bad.refuseIfAny();
+            table.mayBeCut = unended.equals(Optional.of("account"));
         }
         return table;
     }
@@ -45,11 +49,20 @@ public final class IbanTable {
     /** Returns the account's number in the ledger, without checking that the account exists. */
     public Optional<Long> numberOf(AccountName name) {
         return switch (name.scheme()) {
-            case IBAN -> Optional.ofNullable(accounts.get(name.id().toUpperCase(Locale.ROOT)));
+            case IBAN -> accountOf(name.id().toUpperCase(Locale.ROOT));
             case LEDGER ->
                 Optional.of(name.id()).filter(NUMBER.asMatchPredicate()).map(Long::valueOf);
             case FOREIGN, DOUBTFUL -> Optional.empty();
         };
+    }
+
+    /** The first digits of an account's number are another account's. */
+    private Optional<Long> accountOf(String iban) {
+        if (mayBeCut && iban.equals(lastIban)) {
+            throw new SetupException(
+                    FILE + " has no line end after its last number, so it may have been cut. If it is whole, add one");
+        }
+        return Optional.ofNullable(accounts.get(iban));
     }
 
     /** Returns the account's IBAN, or the first if it has several. */
@@ -77,5 +90,6 @@ public final class IbanTable {
     private void add(String iban, long account) {
         MalformedException.require(accounts.putIfAbsent(iban, account) == null, "an earlier row has this IBAN");
         ibans.computeIfAbsent(account, _ -> new ArrayList<>()).add(iban);
+        lastIban = iban;
     }
 }

@@ -37,6 +37,17 @@ class IbanTableTest {
                 .hasMessageContainingAll("line 3: an earlier row", "line 4: \"831\" is not an IBAN", "line 5: \"x\"");
     }
 
+    @Test
+    void aNumberThatMayBeCutIsNotPaid() throws IOException {
+        String cut = "iban,account\nDE831,10030\nDE832,100";
+        var last = new AccountName(AccountName.Scheme.IBAN, "DE832");
+
+        assertThatThrownBy(() -> read(cut).numberOf(last)).hasMessageContaining("line end");
+        assertThat(read(cut).numberOf(new AccountName(AccountName.Scheme.IBAN, "DE831")))
+                .contains(10_030L);
+        assertThat(read(cut + "75\n").numberOf(last)).contains(10_075L);
+    }
+
     private IbanTable read(String text) throws IOException {
         return IbanTable.read(Files.writeString(dir.resolve(IbanTable.FILE), text));
     }

@@ -47,8 +47,10 @@ public record CsvTable(
      * one which was accepted is bad.
      *
      * @param parse has no side effect, since it is also tried on a row's other readings
+     * @return the column in which the file ends with no line end or quote, as one does that has been cut there
      */
-    public <T> void read(Path file, RowErrors errors, Function<CsvRow, T> parse, BiConsumer<CsvRow, T> accept) {
+    public <T> Optional<String> read(
+            Path file, RowErrors errors, Function<CsvRow, T> parse, BiConsumer<CsvRow, T> accept) {
         String text = textOf(file);
         char separator = separatorOf(text);
         boolean headed = needsHeader
@@ -58,6 +60,7 @@ public record CsvTable(
         var titles = new TreeMap<Long, List<String>>();
         long line = 1;
         List<String> columns = List.of();
+        Optional<String> lastColumn = Optional.empty();
         try (CSVParser parser = CSVParser.parse(text, format(separator))) {
             for (CSVRecord record : parser) {
                 var row = new CsvRow(
@@ -80,7 +83,7 @@ public record CsvTable(
                     Optional<String> fault = faultOf(columns);
                     if (fault.isPresent()) {
                         errors.add(row.line(), fault.get() + ". " + headerRule());
-                        return;
+                        return Optional.empty();
                     }
                     List<String> header = columns;
                     titles.forEach((first, lines) ->
@@ -89,6 +92,9 @@ public record CsvTable(
                 }
                 columns = columns.isEmpty() ? required : columns;
                 var named = new CsvRow(row.line(), separator, columns, row.cells());
+                lastColumn = record.size() <= columns.size()
+                        ? Optional.of(columns.get(record.size() - 1))
+                        : Optional.empty();
                 long lines = line - row.line();
                 Supplier<String> written = () -> linesAt(text, (int) record.getCharacterPosition(), lines);
                 errors.check(named.line(), () -> {
@@ -109,6 +115,7 @@ public record CsvTable(
         } catch (IOException | UncheckedIOException _) {
             errors.add(line, "a quote is misplaced or never closed, so the rest of the file cannot be read");
         }
+        return lastColumn.filter(_ -> "\r\n\"".indexOf(text.charAt(text.length() - 1)) < 0);
     }
 
     private static void requireTitle(
