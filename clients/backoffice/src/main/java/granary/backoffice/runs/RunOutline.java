@@ -5,7 +5,9 @@ import granary.client.keys.Note;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,12 +33,18 @@ record RunOutline(
                 instanceof Note.Opened(int count)) {
             oldParts.add(count);
         }
-        // An old run of which something ran may have had two names, and goes on as one run under either. The first
-        // upgrade finds all of those, so a folder that is imported later moves no run to other keys.
+        // An old run of which something ran may have had two names, and goes on as one run under either. A late import
+        // can
+        // come between two processes that open the run, so the keys that were opened first stand.
         boolean ranBefore = oldParts.stream().anyMatch(count -> count > 0);
-        PaymentKey id = ranBefore && view.find(names.version(named, 0)).isEmpty() ? oldRun : named;
+        PaymentKey id = Stream.of(named, oldRun)
+                .flatMap(run -> view.exact().find(names.version(run, 0)).map(use -> Map.entry(run, use)).stream())
+                .min(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(KeyUse::height).thenComparingInt(KeyUse::position)))
+                .map(Map.Entry::getKey)
+                .orElse(ranBefore ? oldRun : named);
         var openings = new ArrayList<RunVersion.Opening>();
-        Optional<KeyUse> next = view.find(names.version(id, 0));
+        Optional<KeyUse> next = view.exact().find(names.version(id, 0));
         while (next.flatMap(RunVersion.Opening::in).isPresent()) {
             openings.add(next.flatMap(RunVersion.Opening::in).orElseThrow());
             next = view.find(names.version(id, openings.size()));
