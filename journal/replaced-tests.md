@@ -1416,3 +1416,4 @@ Second readers found these as strict, except that the first left a gap, which th
 | `EpochLinksTest` waits for the stayer's link to end, and no longer demands that it ends first | The old order was wrong since B2125, and failed by chance. As strict for its purpose |
 | `InterbankIT` fails at once if a file ends before its owner is asked | As strict. It can still fail under load |
 | The fuzzer's recording makes a `Chunk` by hand, since its run no longer happens to send one | It awaits a second reader. That chunk's bytes are no true answer, so mutations may reach less |
+| Edits in `RacingRuns`, `Paying` and the nemesis name their version, and the test of a file dated ahead is gone ([B2091](bugs/B2091-a-removed-row-was-paid.md)). Tests' `ibans.csv` have a line end | It awaits a second reader |

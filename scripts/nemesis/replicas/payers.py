@@ -104,7 +104,8 @@ class Payers:
         self.note(subject, rows, answer, action=action, variant=variant, via=gateway.folder.name, sent=sent, floor=floor, status=status, final=is_final)
         return bool(is_final)
 
-    def by_command(self, subject: Subject, variant: int, index: int, dice: random.Random, kill_after: float = 600) -> bool:
+    def by_command(self, subject: Subject, variant: int, index: int, dice: random.Random, kill_after: float = 600, replaces: int | None = None) -> bool:
+        """An edition that finds another in its run is given again, as an edit of that one."""
         office = self.fleet.folders[index]
         file = self.story.write(self.story.ref() + subject.suffix(), subject.text(variant, ASSET))
         report = file.with_name(f"report-{file.name}")
@@ -112,9 +113,12 @@ class Payers:
             if not self.fleet.is_calm.is_set():
                 self.fleet.harm(office, self.fleet.folders, "key-cache", dice)
             sent = time.time()
-            code, printed = office.granary("pay", file, *["--run", subject.name] * (subject.kind == "run"), "--report", report, "--timeout", 15, kill_after=kill_after)
+            code, printed = office.granary("pay", file, *["--run", subject.name] * (subject.kind == "run"), *["--replaces", replaces] * (replaces is not None),
+                                           "--report", report, "--timeout", 15, kill_after=kill_after)
         rows = subject.rows_of_report(report.read_text()) if code is not None and report.exists() else []
         self.note(subject, rows, printed, action="pay", variant=variant, via="command", sent=sent, floor=0, status=code, final=code in (0, 1, 2))
+        if replaces is None and "version" in printed:
+            return self.by_command(subject, variant, index, dice, kill_after, printed["version"])
         return code in (0, 1, 2)
 
     # Races

@@ -62,7 +62,8 @@ abstract class Paying {
         granary.run("pay ~/edited.csv").wasStoppedInDoubt("--run NAME");
         granary.run("pay ~/edited.csv --run %s", run).wasStoppedInDoubt("has paid 20 minor units from 120 to 122");
         write("edited.csv", List.of("120,122,5", "120,121,10", "120,122,20", "120,121,10"));
-        granary.run("pay ~/edited.csv --run %s", run).done();
+        granary.run("pay ~/edited.csv --run %s", run).wasStoppedInDoubt("--replaces 1");
+        granary.run("pay ~/edited.csv --run %s --replaces 1", run).done();
         assertThat(gains(121, 122)).containsExactly(20L, 25L);
 
         granary.run("pay ~/edited.csv --run next-month").done();
@@ -111,6 +112,14 @@ abstract class Paying {
         }
 
         assertThat(gains(111)).containsExactly(12L);
+    }
+
+    @Test
+    void aFileThatMayBeCutInsideItsLastNumberPaysNothing() throws IOException {
+        Files.writeString(granary.dir().resolve("cut.csv"), "asset,amount,from,to\nUNIT@0,5,146,147");
+
+        granary.run("pay ~/cut.csv").wasStoppedInDoubt("line 2", "line end");
+        assertThat(gains(147)).containsExactly(0L);
     }
 
     @Test

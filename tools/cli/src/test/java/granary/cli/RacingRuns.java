@@ -6,33 +6,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import granary.backoffice.runs.FileRun;
 import granary.backoffice.runs.Payment;
 import granary.backoffice.runs.PaymentRuns;
+import granary.backoffice.runs.RunLog;
 import granary.backoffice.runs.RunStatus;
 import granary.backoffice.runs.RunStoppedException;
 import granary.backoffice.runs.RunTally;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
+import granary.client.keys.PaymentSecret;
 import granary.client.sign.SharedSigning;
 import granary.protocol.codec.Bytes;
+import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.keys.PaymentKey;
+import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,17 +53,20 @@ import tools.jackson.databind.JsonNode;
  */
 abstract class RacingRuns {
     private static final Duration TIMEOUT = Duration.ofSeconds(150);
+    private static final String OTHER_ROWS = "which has other rows";
+    private static final String STILL_PAYABLE = "a row that it leaves out may still be paid";
 
     private final Terminal granary;
     private final List<ClientSession> sessions = new ArrayList<>();
     private LedgerAccess ledger;
     private PaymentRuns first;
     private PaymentRuns second;
-    private int saves;
 
     private static final class Killed extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
+
+    private record Form(PaymentRuns process, List<Payment> rows) {}
 
     RacingRuns(Terminal granary) {
         this.granary = granary;
@@ -80,7 +89,7 @@ abstract class RacingRuns {
     void anEditThatOvertakesSignedPaymentsIsTheOnlyOneToPay() {
         FileRun old = named(first, "overtaken", row(200, 201, 5), row(200, 202, 5));
 
-        assertThatThrownBy(() -> pay(old, () -> pay(named(second, "overtaken", row(200, 201, 5), row(200, 202, 7)))))
+        assertThatThrownBy(() -> pay(old, () -> pay(edit(second, "overtaken", 1, row(200, 201, 5), row(200, 202, 7)))))
                 .isInstanceOf(RunStoppedException.class)
                 .hasMessageContaining("another pay has changed");
 
@@ -95,7 +104,7 @@ abstract class RacingRuns {
     @Test
     void anEditThatIsOvertakenByTheRowItChangedPaysNothing() {
         killBeforeItsRows(named(first, "late-edit", row(203, 204, 5)));
-        FileRun edit = named(second, "late-edit", row(203, 204, 7));
+        FileRun edit = edit(second, "late-edit", 1, row(203, 204, 7));
         FileRun.Look sound = edit.look();
         pay(named(first, "late-edit", row(203, 204, 5)));
 
@@ -108,7 +117,7 @@ abstract class RacingRuns {
     void aRowThatWasTakenOutOfAKilledRunIsNeverPaid() {
         killBeforeItsRows(named(first, "shorter", row(205, 206, 5), row(205, 206, 5), row(205, 207, 5)));
 
-        pay(named(second, "shorter", row(205, 206, 5), row(205, 206, 5)));
+        pay(edit(second, "shorter", 1, row(205, 206, 5), row(205, 206, 5)));
 
         assertThat(first.status("shorter").fields())
                 .containsEntry("state", "finished")
@@ -120,10 +129,10 @@ abstract class RacingRuns {
     @Test
     void aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried() {
         killBeforeItsRows(named(first, "disputed", row(228, 229, 5), row(228, 230, 5)));
-        pay(named(second, "disputed", row(228, 229, 5)));
+        pay(edit(second, "disputed", 1, row(228, 229, 5)));
 
         assertThatThrownBy(() -> pay(named(first, "disputed", row(228, 230, 5), row(228, 229, 5))))
-                .hasMessageContaining("an edit has replaced this file");
+                .hasMessageContaining(OTHER_ROWS);
         assertThat(gains(229, 230)).containsExactly(5L, 0L);
     }
 
@@ -133,11 +142,10 @@ abstract class RacingRuns {
         Optional<String> name = Optional.of("dropped");
         pay(first.of(rows, name, false), () -> granary.run("account freeze 232").done());
         granary.run("account thaw 232").done();
-        pay(named(second, "dropped", rows.getLast()));
+        pay(edit(second, "dropped", 1, rows.getLast()));
         first.catchUp();
 
-        assertThatThrownBy(() -> pay(first.of(rows, name, true)))
-                .hasMessageContaining("an edit has replaced this file");
+        assertThatThrownBy(() -> pay(first.of(rows, name, true))).hasMessageContaining(OTHER_ROWS);
         assertThat(pay(first.of(rows, name, false)).settled()).isEqualTo(1);
         assertThat(first.status("dropped").rows()).isEqualTo(1);
         assertThat(gains(232, 233)).containsExactly(0L, 5L);
@@ -148,12 +156,13 @@ abstract class RacingRuns {
         List<Payment> rows = List.of(row(234, 235, 5), row(234, 236, 5));
         Optional<String> name = Optional.of("back");
         pay(named(first, "back", rows.getFirst()));
-        pay(first.of(rows, name, false), () -> granary.run("account freeze 236").done());
+        pay(
+                first.of(rows, name, false, OptionalInt.of(1)),
+                () -> granary.run("account freeze 236").done());
         granary.run("account thaw 236").done();
-        pay(named(first, "back", rows.getFirst()));
+        pay(edit(first, "back", 2, rows.getFirst()));
 
-        assertThatThrownBy(() -> pay(first.of(rows, name, true)))
-                .hasMessageContaining("an edit has replaced this file");
+        assertThatThrownBy(() -> pay(first.of(rows, name, true))).hasMessageContaining(OTHER_ROWS);
     }
 
     @Test
@@ -161,7 +170,7 @@ abstract class RacingRuns {
         FileRun stopped = named(first, "unseen", row(237, 238, 5), row(237, 239, 5));
         stopped.look();
         pay(named(first, "unseen", row(237, 238, 5)));
-        finishes(stopped);
+        assertThatThrownBy(() -> pay(stopped)).hasMessageContaining(OTHER_ROWS);
 
         assertThat(gains(239)).as("the removed row's payee").containsExactly(0L);
     }
@@ -173,78 +182,144 @@ abstract class RacingRuns {
         payAnew("checked", 240, 241).done();
         granary.run("account thaw 242").done();
 
-        payAnew("checked", 240, 242, 241).wasStoppedInDoubt("an edit has replaced this file");
-        payAnew("checked", 240, 241, 241).done();
+        payAnew("checked", 240, 242, 241).wasStoppedInDoubt(OTHER_ROWS);
+        payAnew("checked --replaces 1", 240, 241, 241).done();
         assertThat(gains(241, 242)).containsExactly(10L, 0L);
     }
 
     @Test
-    void aFileThatWasNeverTriedIsAnEditOnlyIfItWasSavedLater() throws IOException {
-        Path old = save("untried.csv", 243, 244, 245);
+    void aFileThatWasNeverTriedIsAnEditOnlyIfItNamesTheRunsVersion() throws IOException {
+        payAnew("untried --replaces 1", 243, 244).wasStoppedInDoubt("no file to replace");
         payAnew("untried", 243, 244).done();
 
-        granary.run("pay %s --run untried", old).wasStoppedInDoubt("was saved before");
-        granary.run("pay %s --run untried", old).wasStoppedInDoubt("was saved before");
+        assertThat(payAnew("untried", 243, 244, 245)
+                        .json(ExitCode.UNKNOWN)
+                        .get("version")
+                        .asInt())
+                .isEqualTo(1);
+        payAnew("untried --replaces 0", 243, 244, 245).wasStoppedInDoubt(OTHER_ROWS);
+        payAnew("untried --replaces 2", 243, 244, 245).wasStoppedInDoubt(OTHER_ROWS);
         assertThat(gains(245)).containsExactly(0L);
-        payAnew("untried", 243, 244, 245).done();
+        payAnew("untried --replaces 1", 243, 244, 245).done();
+        payAnew("untried --replaces 1", 243, 244, 245).done();
         assertThat(gains(244, 245)).containsExactly(5L, 5L);
     }
 
     @Test
-    void neitherAFirstFileThatIsDatedAheadNorItsCopyStopsAnEdit() throws IOException {
-        Path ahead = Files.setLastModifiedTime(
-                save("ahead.csv", 246, 247),
-                FileTime.fromMillis(
-                        System.currentTimeMillis() + Duration.ofHours(7).toMillis()));
-        granary.run("pay %s --run ahead", ahead).done();
-        granary.run("account freeze 248").done();
-        Path edit =
-                Files.writeString(granary.dir().resolve("longer.csv"), Files.readString(ahead) + "246,248,5,UNIT@0\n");
-        granary.run("pay %s --run ahead", edit).wasStoppedInDoubt("frozen");
-        granary.run("pay %s --run ahead", Files.copy(ahead, granary.dir().resolve("ahead-copy.csv")))
-                .done();
+    void anOldFileThatLeftNoTraceAndIsExportedAnewPaysNothing() throws IOException {
+        payAnew("exported", 255, 256).done();
+        payAnew("exported", 255, 256, 257);
+
+        assertThat(gains(257)).as("the removed row's payee").containsExactly(0L);
+    }
+
+    @Test
+    void aCopyOfAFinishedFileDoesNotEndALaterEditsRefusedRow() throws IOException {
+        payAnew("copied", 246, 247).done();
+        pay(
+                edit(first, "copied", 1, row(246, 247, 5), row(246, 248, 5)),
+                () -> granary.run("account freeze 248").done());
         granary.run("account thaw 248").done();
 
-        granary.run("pay %s --run ahead", edit).done();
+        payAnew("copied", 246, 247).wasStoppedInDoubt(STILL_PAYABLE);
+        payAnew("copied --retry-refused", 246, 247, 248).done();
         assertThat(gains(247, 248)).containsExactly(5L, 5L);
     }
 
     @Test
-    @KnownBug(value = "B2091", failsWith = "the removed row's payee")
     void anEditThatOnlyTakesBackAFailedAdditionStopsIt() throws IOException {
         payAnew("taken-back", 252, 253).done();
-        Path longer = save("longer.csv", 252, 253, 254);
         granary.run("account freeze 254").done();
-        granary.run("pay %s --run taken-back", longer).wasStoppedInDoubt("frozen");
-        payAnew("taken-back", 252, 253).done();
+        payAnew("taken-back --replaces 1", 252, 253, 254).wasStoppedInDoubt("frozen", "is version 2");
+        payAnew("taken-back", 252, 253).wasStoppedInDoubt(STILL_PAYABLE, "--replaces 2");
+        payAnew("taken-back --replaces 2", 252, 253).done();
         granary.run("account thaw 254").done();
-        granary.run("pay %s --run taken-back", longer);
+        payAnew("taken-back --replaces 1", 252, 253, 254).wasStoppedInDoubt(OTHER_ROWS);
 
         assertThat(gains(254)).as("the removed row's payee").containsExactly(0L);
     }
 
     @Test
+    void anAdditionThatNamesNoVersionPaysNothingAfterItIsTakenBack() throws IOException {
+        payAnew("unasked", 258, 259).done();
+        Path longer = save("longer.csv", 258, 259, 260);
+        granary.run("account freeze 260").done();
+        granary.run("pay %s --run unasked", longer).json(ExitCode.UNKNOWN);
+        payAnew("unasked", 258, 259).done();
+        granary.run("account thaw 260").done();
+        granary.run("pay %s --run unasked", longer);
+
+        assertThat(gains(260)).as("the removed row's payee").containsExactly(0L);
+    }
+
+    @Test
     void anEditThatFailedItsCheckTooStillStopsTheOldFile() throws IOException {
-        Path old = save("both.csv", 249, 250, 251);
         granary.run("account freeze 250").done();
-        granary.run("pay %s --run both-failed", old).wasStoppedInDoubt("frozen");
-        payAnew("both-failed", 249, 250).wasStoppedInDoubt("frozen");
+        payAnew("both-failed", 249, 250, 251).wasStoppedInDoubt("frozen");
+        payAnew("both-failed", 249, 250).wasStoppedInDoubt("frozen", STILL_PAYABLE, "--replaces 0");
+        payAnew("both-failed --replaces 0 --check", 249, 250).wasStoppedInDoubt(STILL_PAYABLE);
+        assertThat(first.status("both-failed").state()).isEqualTo(RunStatus.State.UNUSED);
+        payAnew("both-failed --replaces 0", 249, 250).wasStoppedInDoubt("frozen", "is version 1");
         granary.run("account thaw 250").done();
-        granary.run("pay %s --run both-failed", old);
+        payAnew("both-failed", 249, 250, 251).wasStoppedInDoubt(OTHER_ROWS);
 
         assertThat(gains(251)).as("the removed row's payee").containsExactly(0L);
     }
 
     @Test
+    void anEditThatFailedItsCheckStopsAFileThatHadBegunUnlessItCannotBeRead() throws IOException {
+        killBeforeItsRows(named(first, "begun", row(261, 262, 5), row(261, 263, 5)));
+        Files.writeString(granary.dir().resolve("typo.csv"), "from,to,amount,asset\n261,262,five,UNIT@0\n");
+        granary.run("pay ~/typo.csv --run begun --replaces 1").wasStoppedInDoubt(STILL_PAYABLE);
+        granary.run("account freeze 262").done();
+        payAnew("begun --replaces 1", 261, 262).wasStoppedInDoubt("frozen", "is version 2");
+        granary.run("account thaw 262").done();
+
+        payAnew("begun", 261, 262, 263).wasStoppedInDoubt(OTHER_ROWS);
+        payAnew("begun --replaces 1", 261, 262).done();
+        assertThat(gains(262, 263)).containsExactly(5L, 0L);
+    }
+
+    /** A slow try chose the run's keys before an import changed them, and its opening arrives after another try has paid. */
+    @Test
+    void aLateImportBetweenTwoFirstTriesOfAnOldRunPaysOnce() {
+        String name = "recovered-000000001000";
+        var log = new RunLog(sessions.getLast().paymentKeys(KeyLog.RUNS, TIMEOUT, _ -> {}), TIMEOUT);
+        PaymentSecret secret = log.keys().claimant().secret();
+        PaymentKey oldRun = secret.key("old run", out -> out.i64(0x1000));
+        UnaryOperator<PaymentKey> firstVersion =
+                run -> secret.key("run version", out -> out.put(run).i32(0));
+        write(log, secret.key("old run part", out -> out.put(oldRun).i32(0)), KeyedNote.NO_CONTENT, new Note.Opened(1));
+        pay(named(second, name, row(264, 265, 5)));
+        KeyUse opening = log.viewNow().find(firstVersion.apply(oldRun)).orElseThrow();
+        write(
+                log,
+                firstVersion.apply(secret.key("run", name)),
+                opening.fingerprint(),
+                Note.in(opening).orElseThrow());
+
+        assertThat(pay(named(first, name, row(264, 265, 5))).settled()).isEqualTo(1);
+        assertThat(gains(265)).containsExactly(5L);
+    }
+
+    private static void write(RunLog log, PaymentKey key, Fingerprint fingerprint, Note note) {
+        assertThat(log.use(
+                        List.of(key),
+                        (attempt, _) -> attempt.signNotes(List.of(attempt.note(0, fingerprint, List.of(), note))),
+                        _ -> true))
+                .hasSize(1);
+    }
+
+    @Test
     void aCancellationDefeatsSignedPaymentsAndEveryLaterEdit() {
         pay(named(first, "stopped", row(208, 209, 1)));
-        FileRun more = named(first, "stopped", row(208, 209, 1), row(208, 209, 5));
+        FileRun more = edit(first, "stopped", 1, row(208, 209, 1), row(208, 209, 5));
 
         RunTally tally =
                 pay(more, () -> assertThat(second.cancel("stopped").cancelled()).isEqualTo(1));
 
         assertThat(tally.cancelled()).isTrue();
-        assertThat(pay(named(second, "stopped", row(208, 209, 1), row(208, 209, 6)))
+        assertThat(pay(edit(second, "stopped", 2, row(208, 209, 1), row(208, 209, 6)))
                         .settled())
                 .isEqualTo(1);
         assertThat(first.status("stopped").state()).isEqualTo(RunStatus.State.CANCELLED);
@@ -255,7 +330,7 @@ abstract class RacingRuns {
     void theGatewayTellsOfARunAndCancelsWhatIsLeftOfIt() {
         pay(named(first, "whole", row(218, 219, 1)));
         pay(named(first, "half", row(218, 219, 2)));
-        killBeforeItsRows(named(first, "half", row(218, 219, 2), row(218, 219, 4)));
+        killBeforeItsRows(edit(first, "half", 1, row(218, 219, 2), row(218, 219, 4)));
         JsonNode status = granary.offline("status").done();
 
         try (var gateway = new GatewayCaller(
@@ -356,12 +431,12 @@ abstract class RacingRuns {
         List<Payment> common = IntStream.range(0, 1500)
                 .mapToObj(row -> row(220, 221 + row % 3, 1))
                 .toList();
-        List<FileRun> forms = IntStream.range(0, 4)
+        List<Form> forms = IntStream.range(0, 4)
                 .mapToObj(form -> {
                     var rows = new ArrayList<>(common);
                     rows.add(row(220, 224, 1L << form));
                     Collections.shuffle(rows, new Random(form));
-                    return process().of(rows, Optional.of("fought-over"), false);
+                    return new Form(process(), rows);
                 })
                 .toList();
 
@@ -381,25 +456,30 @@ abstract class RacingRuns {
         assertThat(gains(224).getFirst()).isIn(1L, 2L, 4L, 8L);
     }
 
-    private Terminal.Ended payAnew(String run, long payer, long... payees) throws IOException {
-        return granary.run("pay %s --run %s", save(run + "-edited.csv", payer, payees), run);
+    private Terminal.Ended payAnew(String runAndOptions, long payer, long... payees) throws IOException {
+        return granary.run("pay %s --run %s", save("anew.csv", payer, payees), runAndOptions);
     }
 
-    /** Each file is dated a minute after the one before it. */
     private Path save(String name, long payer, long... payees) throws IOException {
         String text = LongStream.of(payees)
                 .mapToObj(payee -> "%d,%d,5,UNIT@0\n".formatted(payer, payee))
                 .collect(Collectors.joining("", "from,to,amount,asset\n", ""));
-        return Files.setLastModifiedTime(
-                Files.writeString(granary.dir().resolve(name), text), FileTime.from(++saves, TimeUnit.MINUTES));
+        return Files.writeString(granary.dir().resolve(name), text);
     }
 
-    private boolean finishes(FileRun run) {
+    /** Pays the form, as an edit if the run has another. */
+    private boolean finishes(Form form) {
+        return finishes(form, OptionalInt.empty());
+    }
+
+    private boolean finishes(Form form, OptionalInt replaces) {
         try {
-            RunTally tally = pay(run);
+            RunTally tally = pay(form.process().of(form.rows(), Optional.of("fought-over"), false, replaces));
             return tally.isFinal() && tally.strays().isEmpty();
-        } catch (RunStoppedException overtaken) {
-            return false;
+        } catch (RunStoppedException stopped) {
+            return replaces.isEmpty()
+                    && stopped.fields().get("version") instanceof Integer version
+                    && finishes(form, OptionalInt.of(version));
         }
     }
 
@@ -412,6 +492,11 @@ abstract class RacingRuns {
     private static FileRun named(PaymentRuns process, String name, Payment... rows) {
         process.catchUp();
         return process.of(List.of(rows), Optional.of(name), false);
+    }
+
+    private static FileRun edit(PaymentRuns process, String name, int replaces, Payment... rows) {
+        process.catchUp();
+        return process.of(List.of(rows), Optional.of(name), false, OptionalInt.of(replaces));
     }
 
     private RunTally pay(FileRun run) {

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -28,10 +29,7 @@ public final class FileRun {
     private final String name;
     private final boolean isNamed;
     private final boolean retryRefused;
-    private final FileTry tried;
-
-    /** How many versions the run had when this try last dated its file. */
-    private int versionsSeen = Integer.MAX_VALUE;
+    private final OptionalInt replaces;
 
     /** A payment that is to be signed, under this id and with this claim. */
     public record Order(Payment payment, TransactionId id, Claim claim) {}
@@ -40,30 +38,36 @@ public final class FileRun {
     public static final class Look {
         private final RunHistory history;
         private final RunTally tally;
-        private final FileDates dates;
+        private final boolean isTheRunsFile;
 
-        private Look(RunHistory history, RunTally tally, FileDates dates) {
+        private Look(RunHistory history, RunTally tally, boolean isTheRunsFile) {
             this.history = history;
             this.tally = tally;
-            this.dates = dates;
+            this.isTheRunsFile = isTheRunsFile;
         }
 
         public RunTally tally() {
             return tally;
         }
 
-        public boolean isOfARunThatExists() {
-            return history.exists();
+        /** Returns the number that an edit must name, which is 0 until the run has a file. */
+        public int version() {
+            return history.versions().size();
+        }
+
+        /** Whether the run may still pay rows that this file lacks, without being told to replace it. */
+        public boolean leavesOtherRowsPayable() {
+            return !isTheRunsFile && !history.cancelled();
         }
     }
 
-    FileRun(PaymentRuns runs, RunRows rows, String name, boolean isNamed, boolean retryRefused, FileTry tried) {
+    FileRun(PaymentRuns runs, RunRows rows, String name, boolean isNamed, boolean retryRefused, OptionalInt replaces) {
         this.runs = runs;
         this.rows = rows;
         this.name = name;
         this.isNamed = isNamed;
         this.retryRefused = retryRefused;
-        this.tried = tried;
+        this.replaces = replaces;
         log = runs.log();
         names = runs.names();
     }
@@ -72,7 +76,7 @@ public final class FileRun {
         return name;
     }
 
-    /** Sends nothing. Throws a {@link RunStoppedException} if the run has to be named, or has left this file behind. */
+    /** Sends nothing. Throws a {@link RunStoppedException} if the run has to be named, or has another file. */
     public Look look() {
         KeyView view = log.view();
         RunHistory history = runs.history(name, view);
@@ -85,28 +89,22 @@ public final class FileRun {
             }
             requireOwnPairs(history, owedIn(tally), view);
         }
-        FileDates dates = date(history, view);
-        if (!tally.strays().isEmpty()) {
-            tried.forget(rows.digest());
+        if (!history.cancelled() && tally.strays().isEmpty() && !mayWrite(history) && !changesNothing(history, tally)) {
+            throw RunStoppedException.hasAnotherFile(name, history.versions().size());
         }
-        // A retry of the file from before an edit cannot be told from a wish to undo the edit.
-        if (history.hasReplaced(rows.digest(), dates)
-                && !history.cancelled()
-                && tally.strays().isEmpty()
-                && (!tally.isFinal() || tally.inFlight())) {
-            FileDates last = history.versions().getLast().opening().dates();
-            throw !history.hasHad(rows.digest()) && dates.triedMillis() > last.triedMillis()
-                    ? RunStoppedException.savedEarlier(name, last)
-                    : RunStoppedException.replaced(name);
+        return new Look(history, tally, history.isOf(rows.digest()));
+    }
+
+    /**
+     * Makes an edit the run's file though its rows cannot be paid yet, so that those which it removes are not paid meanwhile.
+     * Returns how the run then stands. It sends nothing for a file that is no edit.
+     */
+    public Look replaceWithoutPaying(Look look) {
+        if (!isEdit(look.history) || !look.tally.strays().isEmpty()) {
+            return look;
         }
-        if (!history.hasHad(rows.digest())
-                && tally.strays().isEmpty()
-                && !owedIn(tally).isEmpty()) {
-            tried.unsentEditOf(dates, rows.digest()).ifPresent(edit -> {
-                throw RunStoppedException.savedEarlier(name, edit);
-            });
-        }
-        return new Look(history, tally, dates);
+        var _ = openNextVersion(look.history, false);
+        return look();
     }
 
     /**
@@ -119,14 +117,13 @@ public final class FileRun {
     public RunTally pay(
             Look look, Function<List<Order>, List<Transaction>> sign, Consumer<Collection<KeyUse>> answered) {
         RunHistory history = look.history;
-        if (!needsWriting(history, look.tally, look.dates)) {
+        if (!needsWriting(history, look.tally)) {
             return look.tally;
         }
         if (!history.cancelled()) {
             mark(history, owedIn(look.tally));
-            if (items(history).isEmpty() || isRetry(history)) {
-                history = openNextVersion(history, datesToRecord(history, look.dates));
-                var _ = date(history, log.view());
+            if (items(history).isEmpty() || isRetry(history) || isEdit(history)) {
+                history = openNextVersion(history, retryRefused);
             }
         }
         if (history.cancelled()) {
@@ -138,40 +135,31 @@ public final class FileRun {
         return payItems(history, look.tally, sign, answered);
     }
 
-    /** The folder keeps its note of the file only until the ledger knows the file. */
-    private FileDates date(RunHistory history, KeyView view) {
-        if (history.versions().size() > versionsSeen) {
-            tried.overtakenBy(history.versions().getLast().opening().dates(), rows.digest(), view.timeMillis());
-        }
-        versionsSeen = history.versions().size();
-        FileDates dates = tried.note(rows.digest(), view.timeMillis());
-        if (history.hasHad(rows.digest()) || history.cancelled()) {
-            tried.forget(rows.digest());
-        }
-        return dates;
+    private boolean isEdit(RunHistory history) {
+        return !history.cancelled()
+                && replaces.equals(OptionalInt.of(history.versions().size()));
     }
 
-    /** An edit is recorded even if it leaves nothing to pay, since it may have removed an unpaid row. */
-    private boolean needsWriting(RunHistory history, RunTally tally, FileDates dates) {
-        boolean isNewEdit = history.last().isPresent()
-                && !history.cancelled()
-                && (history.hasReplaced(rows.digest(), dates)
-                        ? (tally.settled() == rows.size()
-                                && dates.wasSavedAfter(
-                                        history.versions().getLast().opening().dates()))
-                        : !history.hasHad(rows.digest()));
-        return tally.strays().isEmpty() && (!tally.isFinal() || tally.inFlight() || isNewEdit);
+    /** Nothing in a file shows whether it is an edit or the file from before one, so only the version that it names can. */
+    private boolean mayWrite(RunHistory history) {
+        return history.isOf(rows.digest())
+                || replaces.orElse(0) == history.versions().size();
     }
 
-    /** A file that the run has had keeps the last version's dates, or its retry would replace an edit that waits for funds. */
-    private FileDates datesToRecord(RunHistory history, FileDates own) {
-        Optional<FileDates> last =
-                history.last().map(version -> version.opening().dates());
-        return history.hasHad(rows.digest())
-                ? last.orElseThrow()
-                : tried.earlierFiles(rows.digest())
-                        .map(other -> own.triedAt(other.triedMillis() + 1))
-                        .reduce(own.notBefore(last.orElse(own)), FileDates::notBefore);
+    /** Whether the run's file is paid in full, and these rows differ from it only by some that were refused. */
+    private static boolean changesNothing(RunHistory history, RunTally tally) {
+        return tally.isFinal()
+                && history.last()
+                        .filter(last -> last.opening().rows() == tally.settled())
+                        .isPresent();
+    }
+
+    /** A new file is recorded even if it leaves nothing to pay, since it may have removed an unpaid row. */
+    private boolean needsWriting(RunHistory history, RunTally tally) {
+        boolean isUnfinished = !tally.isFinal() || tally.inFlight();
+        boolean isNew = isEdit(history) || (isNamed && !history.isOf(rows.digest()));
+        return tally.strays().isEmpty()
+                && (history.cancelled() ? isUnfinished : mayWrite(history) && (isUnfinished || isNew));
     }
 
     /** Whoever began the cancellation may have been killed, and the rows have no final answer until their keys are used. */
@@ -200,14 +188,14 @@ public final class FileRun {
     }
 
     /** Returns the history after one try. Another process may have opened that version, or paid a row that the file lacks. */
-    private RunHistory openNextVersion(RunHistory seen, FileDates dates) {
+    private RunHistory openNextVersion(RunHistory seen, boolean mayRetry) {
         var _ = log.write(
                 seen.unused().stream()
                         .map(item -> new KeyedNote(item, KeyedNote.NO_CONTENT, WITHDRAWN))
                         .toList(),
                 _ -> {});
         RunHistory closed = runs.history(name, log.view());
-        boolean retries = isRetry(closed);
+        boolean retries = mayRetry && isRetry(closed);
         RunRows.Match match = rows.match(standing(closed, retries));
         if (closed.versions().size() > seen.versions().size() || !match.strays().isEmpty()) {
             return closed;
@@ -220,8 +208,7 @@ public final class FileRun {
                 rows.size(),
                 rows.digestOf(match.owed()),
                 match.owed().size(),
-                retries,
-                dates);
+                retries);
         var _ = log.write(
                 opening.under(names.version(closed.id(), closed.versions().size())));
         return runs.history(name, log.view());

@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -58,11 +59,11 @@ public final class PaymentRuns {
 
     /** Returns these rows in the named run, or else in the run of exactly these rows. It writes nothing yet. */
     public FileRun of(List<Payment> payments, Optional<String> name, boolean retryRefused) {
-        return of(payments, name, retryRefused, FileTry.ofRowsMadeNow());
+        return of(payments, name, retryRefused, OptionalInt.empty());
     }
 
-    /** Does the same for rows that were read from a file. */
-    public FileRun of(List<Payment> payments, Optional<String> name, boolean retryRefused, FileTry tried) {
+    /** Does the same for rows that may be an edit, which names the version that it replaces. */
+    public FileRun of(List<Payment> payments, Optional<String> name, boolean retryRefused, OptionalInt replaces) {
         var rows = new RunRows(names, payments);
         return new FileRun(
                 this,
@@ -70,7 +71,7 @@ public final class PaymentRuns {
                 name.map(PaymentRuns::requireName).orElseGet(() -> nameOf(rows)),
                 name.isPresent(),
                 retryRefused,
-                tried);
+                replaces);
     }
 
     /** Waits until the log has what the member's other processes have reported. */

@@ -51,15 +51,9 @@ record RunHistory(
         return versions.isEmpty() ? Optional.empty() : Optional.of(versions.getLast());
     }
 
-    boolean hasHad(Fingerprint file) {
-        return versions.stream().anyMatch(version -> version.opening().file().equals(file));
-    }
-
-    /** Whether the run has gone on to a later file than this one. */
-    boolean hasReplaced(Fingerprint file, FileDates dates) {
-        return last().map(RunVersion::opening)
-                .filter(last -> !last.file().equals(file) && (hasHad(file) || !dates.mayBeAnEditOf(last.dates())))
-                .isPresent();
+    /** Whether the last version was opened for this file. */
+    boolean isOf(Fingerprint file) {
+        return last().filter(last -> last.opening().file().equals(file)).isPresent();
     }
 
     /** Returns the keys under which the run may still pay. */

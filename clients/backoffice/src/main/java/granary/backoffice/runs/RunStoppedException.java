@@ -1,13 +1,27 @@
 package granary.backoffice.runs;
 
-import java.time.Instant;
+import java.util.Map;
 
 /** A file cannot be paid as it stands, because of what this or another run has done. Some of its rows may have been paid. */
 public final class RunStoppedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private static final int NO_VERSION = -1;
+
+    private final int version;
+
     private RunStoppedException(String message) {
+        this(message, NO_VERSION);
+    }
+
+    private RunStoppedException(String message, int version) {
         super(message);
+        this.version = version;
+    }
+
+    /** Returns what a program needs beside the message. */
+    public Map<String, Object> fields() {
+        return version == NO_VERSION ? Map.of() : Map.of("version", version);
     }
 
     /** It names no run, since only the user knows which one this file belongs to. */
@@ -18,16 +32,13 @@ public final class RunStoppedException extends RuntimeException {
                 If all its payments are new, give a name that you have never used: every row is then paid""");
     }
 
-    static RunStoppedException replaced(String name) {
-        return new RunStoppedException("""
-                an edit has replaced this file in the run %s, so nothing more was signed. Go on with the edited file.
-                To pay a row that the edit removed, put that row alone in a run with a new name""".formatted(name));
-    }
-
-    static RunStoppedException savedEarlier(String name, FileDates last) {
-        return new RunStoppedException("""
-                this file was saved before the last one that the run %s was given, which is dated %s, so nothing more was signed.
-                Go on with that one. If this one is the edit after all, save it again, or give it a later time with touch""".formatted(name, Instant.ofEpochMilli(last.savedMillis())));
+    static RunStoppedException hasAnotherFile(String name, int version) {
+        String message = version == 0
+                ? "the run %s has no file to replace, so nothing was signed. Check its name".formatted(name)
+                : """
+                the run %s is at version %d, which has other rows. This file has changed nothing, so a row that it leaves out may still be paid.
+                If it is from before an edit, go on with the edited file. If it is the edit, add --replaces %2$d""".formatted(name, version);
+        return new RunStoppedException(message, version);
     }
 
     static RunStoppedException overtaken(String name) {

@@ -25,24 +25,15 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
      * @param file the digest of all the file's rows
      * @param owed the digest of those that are its items
      * @param retries whether the refusals before this version are set aside
-     * @param dates a file must be later than these to be an edit
      */
-    record Opening(Fingerprint file, int rows, Fingerprint owed, int items, boolean retries, FileDates dates) {
+    record Opening(Fingerprint file, int rows, Fingerprint owed, int items, boolean retries) {
         /** Returns nothing if the key was used to cancel the run. */
         static Optional<Opening> in(KeyUse use) {
             if (Note.in(use).orElseThrow() instanceof Note.Other(Bytes content)) {
                 var in = new LayoutReader(content.array());
-                return Optional.of(new Opening(
-                        use.fingerprint(), in.i32(), Fingerprint.read(in), in.i32(), in.flag(), datesIn(in, use)));
+                return Optional.of(new Opening(use.fingerprint(), in.i32(), Fingerprint.read(in), in.i32(), in.flag()));
             }
             return Optional.empty();
-        }
-
-        /** A file was there before its opening, whatever its time of change says. An earlier release recorded no more. */
-        private static FileDates datesIn(LayoutReader in, KeyUse opening) {
-            long latestMillis = opening.timeMillis() - 1;
-            FileDates dates = in.remaining() > 0 ? FileDates.read(in) : new FileDates(latestMillis, latestMillis);
-            return new FileDates(Math.min(dates.savedMillis(), latestMillis), dates.triedMillis());
         }
 
         KeyedNote under(PaymentKey key) {
@@ -51,7 +42,6 @@ record RunVersion(Opening opening, List<PaymentKey> items, List<Optional<KeyUse>
                     .put(owed)
                     .i32(items)
                     .flag(retries)
-                    .put(dates)
                     .toArray();
             return new KeyedNote(key, file, new Note.Other(Bytes.wrap(content)));
         }

@@ -7,7 +7,7 @@
  *       left unpaid, sorted. An item's key follows from its version and position, so every process pays it under one key.
  *   <li>An edited file opens the next version, but only once every item of the last has been used, by a payment or by a
  *       note that withdraws it. So what earlier versions paid is final, and it must all still be in the file.
- *       A file that has been replaced never pays again. Nor does one that was saved or first tried before the last version's.
+ *       An edit must name the version that it replaces, so no repeated command can undo a later edit.
  *   <li>A cancellation takes the next version's key, and then the unused items.
  *   <li>Before a run pays, it <i>marks</i> each payer and payee that it will pay. A file without a name is the run of
  *       exactly its rows, and pays only while no other run has marked those. Otherwise its user must name the run.

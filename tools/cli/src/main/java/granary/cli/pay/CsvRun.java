@@ -1,7 +1,6 @@
 package granary.cli.pay;
 
 import granary.backoffice.runs.FileRun;
-import granary.backoffice.runs.FileTry;
 import granary.backoffice.runs.Payment;
 import granary.backoffice.runs.PaymentRuns;
 import granary.backoffice.runs.RowOutcome;
@@ -20,15 +19,18 @@ import granary.client.interbank.RouteFile;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.keys.KeyLog;
-import granary.runtime.SetupException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Runs the {@code pay} command for a CSV file: checks all of it, pays what its run still owes, and reports. */
 final class CsvRun {
+    private static final String NOT_REPLACED =
+            ".\nThis file has replaced no other, so a row that it leaves out may still be paid";
+
     private final PayCommand options;
     private final CommonOptions common;
     private final LedgerAccess ledger;
@@ -43,26 +45,25 @@ final class CsvRun {
         timeout = options.timeout.duration();
     }
 
-    Ending call(FileTry tried) throws IOException {
+    Ending call() throws IOException {
         Optional<String> name = Optional.ofNullable(options.runName).map(PaymentRuns::requireName);
         var runs = new PaymentRuns(session.paymentKeys(KeyLog.RUNS, timeout, common::progress), timeout);
         runs.catchUp();
         var problems = new FileProblems();
         List<PaymentRow> rows = PaymentCsv.read(options.file, proofBundle()::scale, problems);
-        tried.requireUnchanged(options.file);
         List<Payment> payments = rows.stream().map(PaymentRow::payment).toList();
         options.requireWritableReport();
         var validator = new RowValidator(
                 session.client(), timeout, ledger.wallet().with(new KeyNames(common).signers(options.keys)));
         if (!problems.isEmpty()) {
-            tried.forgetBytes();
             validator.validateAccounts(rows, problems);
-            throw refusal(problems);
+            throw refusal(problems, options.runName == null ? "" : NOT_REPLACED);
         }
+        OptionalInt replaces = options.replaces == null ? OptionalInt.empty() : OptionalInt.of(options.replaces);
         try {
-            return checkAndPay(runs.of(payments, name, options.retryRefused, tried), rows, validator);
+            return checkAndPay(runs.of(payments, name, options.retryRefused, replaces), rows, validator);
         } catch (RunStoppedException e) {
-            throw new SetupException(String.valueOf(e.getMessage()), e);
+            throw new UnfinishedException(String.valueOf(e.getMessage()), e.fields(), "");
         }
     }
 
@@ -79,16 +80,31 @@ final class CsvRun {
             if (problems.isEmpty()) {
                 RunTally after = options.onlyCheck ? before : pay(run, look, signer);
                 if (!after.strays().isEmpty()) {
-                    throw refusal(straysIn(after));
+                    throw refusal(straysIn(after), NOT_REPLACED);
                 }
                 return report(new RunReport(run.name(), rows, after, before.settled()));
             }
             // Another process may be paying these rows, and have spent on them the money that now seems to be lacking.
             look = run.look();
             if (look.tally().owed().equals(before.owed())) {
-                throw refusal(problems);
+                throw refusal(problems, standing(options.onlyCheck ? look : run.replaceWithoutPaying(look)));
             }
         }
+    }
+
+    /** Says whether a file that failed its check has taken effect as an edit. */
+    private String standing(FileRun.Look look) {
+        if (options.runName == null) {
+            return "";
+        }
+        if (look.leavesOtherRowsPayable()) {
+            return options.replaces == null && look.tally().strays().isEmpty()
+                    ? NOT_REPLACED + ". To prevent that, add --replaces " + look.version()
+                    : NOT_REPLACED;
+        }
+        return options.replaces == null || look.tally().cancelled()
+                ? ""
+                : ".\nThis file is version %d of the run, so no earlier one can pay".formatted(look.version());
     }
 
     private RunTally pay(FileRun run, FileRun.Look look, RowSigner signer) {
@@ -138,11 +154,11 @@ final class CsvRun {
         return ProofBundle.from(ledger.genesis(), session.client(), timeout);
     }
 
-    private UnfinishedException refusal(FileProblems problems) {
+    private UnfinishedException refusal(FileProblems problems, String standing) {
         List<FileProblems.Problem> all = problems.byLine();
         all.forEach(problem -> common.progress(options.file + ": " + problem));
         String error = "%,d problem%s, so nothing more was signed".formatted(all.size(), all.size() == 1 ? "" : "s");
-        return new UnfinishedException(error, Map.of("problems", all), "");
+        return new UnfinishedException(error + standing, Map.of("problems", all), "");
     }
 
     private Ending report(RunReport report) {

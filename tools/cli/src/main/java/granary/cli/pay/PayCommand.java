@@ -1,6 +1,5 @@
 package granary.cli.pay;
 
-import granary.backoffice.runs.FileTry;
 import granary.cli.ending.Ending;
 import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
@@ -15,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,6 +47,14 @@ public final class PayCommand extends BaseCommand implements RepeatableCommand {
     @Nullable
     String runName;
 
+    @Option(
+            names = "--replaces",
+            paramLabel = "VERSION",
+            description =
+                    "The file is an edit of this version of the run. Without this option, pay tells you the number.")
+    @Nullable
+    Integer replaces;
+
     // Finds a file's mistakes before anything is signed. Off because it pays nothing. Turn it on for a new file, or to
     // see what a stopped run has left. Its time was not measured. See journal/paying-a-file.md.
     @Option(names = "--check", description = "Only check the file, and say how much of it remains to be paid.")
@@ -75,16 +81,18 @@ public final class PayCommand extends BaseCommand implements RepeatableCommand {
 
     @Override
     public Ending call() throws IOException {
+        if (replaces != null && runName == null) {
+            throw new SetupException("--replaces needs --run, with the name of the run whose file was edited");
+        }
         if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
             if (runName != null || retryRefused) {
                 throw new SetupException("a pain.001 takes neither --run nor --retry-refused: its MsgId names its run");
             }
             return new PaymentInitiationRun(this).call();
         }
-        var tried = FileTry.begin(common.dir(), Optional.ofNullable(runName), file, onlyCheck);
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, ledger.defaultMember())) {
-            return new CsvRun(this, ledger, session).call(tried);
+            return new CsvRun(this, ledger, session).call();
         }
     }
 
