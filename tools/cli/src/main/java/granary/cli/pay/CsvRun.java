@@ -82,6 +82,9 @@ final class CsvRun {
                 if (!after.strays().isEmpty()) {
                     throw refusal(straysIn(after), NOT_REPLACED);
                 }
+                if (options.replaces != null && !options.onlyCheck && after.isFinal()) {
+                    common.progress("The run can pay no row that this file leaves out.");
+                }
                 return report(new RunReport(run.name(), rows, after, before.settled()));
             }
             // Another process may be paying these rows, and have spent on them the money that now seems to be lacking.
