@@ -76,6 +76,9 @@ public final class FinalizedChain implements ServedChain {
     /** How many removals of blocks that lost are on their way to the disk. */
     private int unwrittenDrops;
 
+    /** The write that lists this volume's file, and deletes its rows, may still be on its way to the disk. */
+    private long lastFiledVolume = Long.MIN_VALUE;
+
     /** The blocks that are missing, from a height up to a block that is here. */
     public record Gap(long fromHeight, BlockHeader above) implements Encodable {
         public static Gap read(LayoutReader in) {
@@ -231,7 +234,7 @@ public final class FinalizedChain implements ServedChain {
     private void dropWhatLost(BlockHeader opening) {
         Block base = block(opening.height() - 1);
         Block kept = base != null && opening.follows(base.header()) ? base : null;
-        if (kept != null && FileCatalogue.FILED.has(disk, fileOf(opening.height()))) {
+        if (kept != null && isFiled(opening.height())) {
             kept = block(firstInFileOf(opening.height()) - 1);
         }
         head = kept == null ? BlockHeader.first(epoch) : kept.header();
@@ -240,6 +243,9 @@ public final class FinalizedChain implements ServedChain {
         for (OrderingTable table :
                 List.of(OrderingTable.FINAL_BLOCKS, OrderingTable.FINALIZATIONS, OrderingTable.GAPS)) {
             writes.deleteRange(table.key(keptHeight + 1), table.key(Long.MAX_VALUE));
+        }
+        if (lastFiledVolume >= fileOf(keptHeight + 1).number()) {
+            lastFiledVolume = Long.MIN_VALUE;
         }
         unwrittenDrops++;
         disk.write(writes, () -> {
@@ -424,11 +430,22 @@ public final class FinalizedChain implements ServedChain {
     private long drop(long height, Writes writes) {
         unwritten.remove(height);
         writes.delete(OrderingTable.FINAL_BLOCKS.key(height)).delete(OrderingTable.FINALIZATIONS.key(height));
-        if (!FileCatalogue.FILED.has(disk, fileOf(height))) {
+        if (!isFiled(height)) {
             return height;
         }
         FileCatalogue.FILED.remove(writes, fileOf(height));
+        if (lastFiledVolume == fileOf(height).number()) {
+            lastFiledVolume = Long.MIN_VALUE;
+        }
         return firstInFileOf(height);
+    }
+
+    void onFiled(long volume) {
+        lastFiledVolume = volume;
+    }
+
+    private boolean isFiled(long height) {
+        return fileOf(height).number() == lastFiledVolume || FileCatalogue.FILED.has(disk, fileOf(height));
     }
 
     /** A file in which any block has lost is given up whole. */

@@ -102,6 +102,11 @@ public final class OrdererHistory implements ClosedChain.Owner {
         chain.highestGap().ifPresent(gap -> reopen(gap.fromHeight(), lowest));
     }
 
+    @Override
+    public void onFiled(long volume) {
+        chain.onFiled(volume);
+    }
+
     private static Volumes volumesOf(Disk database) {
         long blocks = OrderingTable.VOLUME_BLOCKS.number(database);
         return blocks == 0 ? Volumes.STANDARD : new Volumes(Math.toIntExact(blocks));

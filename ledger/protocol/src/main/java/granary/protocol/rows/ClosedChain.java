@@ -47,6 +47,9 @@ public final class ClosedChain implements ClosedRows {
 
         /** The blocks of the highest gap are here from this one up. It is not the gap's lowest. */
         void linkDownTo(BlockHeader lowest);
+
+        /** The volume is in a file from now on, though the disk shows that only later. */
+        default void onFiled(long volume) {}
     }
 
     private final VolumeLayout layout;
@@ -185,6 +188,7 @@ public final class ClosedChain implements ClosedRows {
 
         @Override
         public Writes onFiled() {
+            owner.onFiled(volume);
             // A salvage also finds blocks of volumes that were filed long before.
             long last = volumes.lastHeight(volume);
             return SalvagedBlocks.removalOf(
