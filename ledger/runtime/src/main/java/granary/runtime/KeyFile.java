@@ -1,6 +1,6 @@
 package granary.runtime;
 
-import granary.runtime.disk.Folders;
+import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,9 +24,7 @@ public final class KeyFile {
 
     /** Creates the file, and fails if it already exists. */
     public static void create(Path file, byte[] secret) throws IOException {
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, HexFormat.of().formatHex(secret) + "\n");
-        Folders.sync(file);
+        AtomicFile.create(file, HexFormat.of().formatHex(secret) + "\n");
     }
 
     public static byte[] read(Path file) {
