@@ -34,6 +34,7 @@ final class CurrentLog implements Closeable {
     private long number;
     private long bytes;
     private byte[] ending = HOLE;
+    private boolean mayHaveMissedALog;
 
     /** This is not a channel, which an interrupt would close. */
     private @Nullable RandomAccessFile reader;
@@ -54,7 +55,14 @@ final class CurrentLog implements Closeable {
         // A flush that began just after the write leaves an empty log, and may have deleted this one, which is still
         // open.
         boolean wasInThisLog = reader != null && hasWholeWrites(bytesBefore, reader.length());
-        return moveToNewer() && (bytes == 0 ? wasInThisLog : hasWholeWrites(0, bytes));
+        boolean moved = moveToNewer();
+        mayHaveMissedALog = moved && bytes == 0;
+        return moved && (bytes == 0 ? wasInThisLog : hasWholeWrites(0, bytes));
+    }
+
+    /** Whether a write that was not found may have gone into a log that one flush began, and the next has already ended. */
+    boolean mayHaveMissedALog() {
+        return mayHaveMissedALog;
     }
 
     /** Whether the folder still has the log, or one that has taken over from it. */

@@ -176,7 +176,11 @@ final class RocksStore implements BlockingStore {
                 db.write(writeOptions.setSync(sync), batch);
                 tally = next;
                 if (writing != null && !writing.log().tookWrite()) {
-                    replaceLog(writing);
+                    if (writing.log().mayHaveMissedALog()) {
+                        flushLog(writing);
+                    } else {
+                        replaceLog(writing);
+                    }
                 }
                 if (sync && writing != null) {
                     writing.mark().advanceTo(tally.commits());
@@ -358,12 +362,16 @@ final class RocksStore implements BlockingStore {
      * All that a deleted or cut log held is still in memory, and a flush puts it into tables and begins another log.
      * Halting would lose it, and on all nodes at once if somebody tidies away their {@code *.log} files.
      */
-    private void replaceLog(Writing open) throws RocksDBException, IOException {
+    private void flushLog(Writing open) throws RocksDBException, IOException {
         requireInPlace();
         try (var options = new FlushOptions()) {
             db.flush(options.setWaitForFlush(true), families);
         }
         open.log().moveToNewer();
+    }
+
+    private void replaceLog(Writing open) throws RocksDBException, IOException {
+        flushLog(open);
         LOG.warn(
                 "the log of {} was deleted or cut, so its content has been saved anew. Let nothing tidy files there",
                 open.folder().name());

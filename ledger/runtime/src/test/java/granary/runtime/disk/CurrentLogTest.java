@@ -2,6 +2,9 @@ package granary.runtime.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import granary.protocol.genesis.Layer;
 import granary.protocol.port.Writes;
 import java.io.IOException;
@@ -11,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,10 +24,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** A real store writes, and a second follower of its log looks only after the harm, as if that came during the write. */
 class CurrentLogTest {
     private static final int BLOCK_BYTES = 32 << 10;
+    private static final int FLUSHERS = 3;
 
     @TempDir
     Path dir;
@@ -130,6 +137,36 @@ class CurrentLogTest {
         store.compact();
         write(2 << 20);
         assertThat(log.tookWrite()).isTrue();
+    }
+
+    /** B2357. Other threads flush, as the reclaimer does, so some logs begin and end within one write. */
+    @Test
+    void flushesAroundAWriteAreNotReportedAsALostLog() {
+        var logger = (Logger) LoggerFactory.getLogger(RocksStore.class);
+        var logged = new ListAppender<ILoggingEvent>();
+        logged.start();
+        logger.addAppender(logged);
+        var done = new AtomicBoolean();
+        try (var flushers = Executors.newFixedThreadPool(FLUSHERS)) {
+            for (int i = 0; i < FLUSHERS; i++) {
+                flushers.execute(() -> {
+                    while (!done.get()) {
+                        store.compact();
+                    }
+                });
+            }
+            try {
+                for (int i = 0; i < 1000; i++) {
+                    write(100_000);
+                }
+            } finally {
+                done.set(true);
+            }
+        } finally {
+            logger.detachAppender(logged);
+        }
+
+        assertThat(logged.list).isEmpty();
     }
 
     private void write(int valueBytes) {
