@@ -1,23 +1,27 @@
-# B2249: an executor that loses its database no longer serves its earlier attestations
+# B2249: an executor that lost its database no longer served its earlier attestations
 
-**Open in part.** Found by independent testing of the disks' fixes, by a model.
+**Fixed.** Found by independent testing of the disks' fixes, by a model.
 
 ## How it showed
 
-One sector of an executor's database was zeroed. `audit` then got 90 of its 1,019 attestations, and one sound file of them was replaced by a shorter one. No transfer is affected.
+One sector of an executor's database was zeroed. `audit` then got 90 of its 1,019 attestations, and one sound file of them was replaced by a shorter one. No transfer was affected.
 
 ## Cause
 
-The database lists the files. Nothing checks attestations against the chain, so a file that is not listed is not believed, and filing wrote over it.
+The database lists the files. A file that was not listed was not believed, since after a forced recovery it may attest a branch that was given up. For the same reason the open volume's rows were not salvaged.
 
 ## Fix
 
-Such a file is now set aside, and never deleted. It is not read back, since after a forced recovery it may attest a branch that was given up.
+An executor serves an attestation only if it has the record of that very block. So it can keep them all, wherever they come from: a start lists every file of them, a salvage copies their rows, and
+every file that was set aside is read back.
 
-## What is left to try
+Checking each file before listing it was rejected. It must wait for the refill, and salvaged rows would need a table and a mover of their own.
 
-List a file again once its rows match the records of their blocks. That has not been tried. The attestations of the open volume are not salvaged either.
+## Cost
+
+An answer reads the blocks' records too, so it leaves out those that have yet to be refilled, and waits for the repair of damaged ones. A start lists the folder of attestations on the main thread.
 
 ## Tests
 
-`ClosedHistoryTest.aFileOfAttestationsThatOutlivedItsDatabaseIsNotOverwritten`. `attestationsAreStillServedAfterTheLossOfTheDatabase` is expected to fail.
+`LostDatabaseTest`'s two tests of attestations, and `ClosedHistoryTest.attestationsAreStillServedAfterTheLossOfTheDatabase`, failed before.
+On real processes, an executor's database was damaged at about height 338, and it came back by a snapshot at 1,095. An audit to height 1,113 got 358 of its roots.

@@ -14,7 +14,7 @@ After a restart, blocks above the checkpoint run again, and the index skips a he
 ## Fix
 
 With [the echo](../echo.md), a block is indexed only once it is confirmed, and a recovery gives up no confirmed block. A first fix compared each block with the stored
-record and halted, which missed blocks that a snapshot skipped. It is deleted. An index that 0.2.0 left in this state is not noticed; emptying `data/` mends it.
+record and halted, which missed blocks that a snapshot skipped. It is deleted. An index that 0.2.0 left in this state [raises an alert](B2355-given-up-entries-at-an-empty-block.md); emptying `data/` mends it.
 
 ## Cost
 

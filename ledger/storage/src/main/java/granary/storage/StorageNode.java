@@ -121,7 +121,7 @@ public final class StorageNode implements NodeMachine {
                 volumeRepairer,
                 retention::sealedBlock);
         scrubber = new PieceScrubber(identity, upkeep.host(), disk, pieceStore, retention::findAbsentPieces);
-        databaseCheck = new DatabaseCheck(upkeep.host(), disk, key -> key);
+        databaseCheck = new DatabaseCheck(upkeep.host(), disk, DatabaseCheck.Repairs.NONE);
         intake = identity.isSeated() ? new EpochIntake(identity, host, pieceStore, cache, readiness) : null;
         hasLeft = identity.role() == Role.LEAVER;
     }

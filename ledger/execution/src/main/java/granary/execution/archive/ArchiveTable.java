@@ -1,6 +1,7 @@
 package granary.execution.archive;
 
 import granary.protocol.port.Writes;
+import granary.protocol.salvage.SalvageRule;
 import java.nio.ByteBuffer;
 
 /**
@@ -16,7 +17,7 @@ enum ArchiveTable {
     /** Results, by height and then page. */
     RESULTS(6),
     /** This node's attestations, by height. */
-    ATTESTATION(7),
+    ATTESTATION(SalvageRule.ATTESTATIONS_TABLE),
     /** Roots of the history tree's complete subtrees, by last height and then level. */
     SUBTREE(8),
     /** Runs of the id index, by bin and then the first and last heights that the run covers. */

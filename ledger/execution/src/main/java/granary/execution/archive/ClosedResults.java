@@ -132,13 +132,16 @@ public final class ClosedResults implements ClosedRows {
                         .mapToObj(stored::findFrontier)
                         .flatMap(Optional::stream)
                         .findFirst()
-                        .orElseGet(() -> LostRowsException.indispensable(
-                                () -> archive.blocks().frontier(last)));
+                        .orElseGet(this::keptHistory);
             } else {
-                MalformedException.require(
-                        archive.blocks().frontier(last).equals(history), "the records are not those of history");
+                MalformedException.require(keptHistory().equals(history), "the records are not those of history");
             }
             return false;
+        }
+
+        /** These peaks stay in the database, and no repair of a file replaces them. */
+        private HistoryFrontier keptHistory() {
+            return LostRowsException.indispensable(() -> archive.blocks().frontier(last));
         }
 
         @Override

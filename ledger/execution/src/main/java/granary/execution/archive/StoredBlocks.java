@@ -16,7 +16,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -139,15 +141,32 @@ public final class StoredBlocks {
                 size, HistoryFrontier.peaksOf(size).stream().map(this::subtree).toList());
     }
 
-    /** Returns this node's own attestations, from that height up. */
+    /**
+     * Returns some of this node's own attestations, from that height up, and none only if there are no more. One that has outlived a
+     * database may be of a branch that was given up, so only those count whose blocks have their records here.
+     */
     public List<Signed<Attestation>> attestations(long fromHeight, int limit) {
-        return disk
-                .scan(
-                        ArchiveTable.ATTESTATION.key(Math.max(0, fromHeight)),
-                        ArchiveTable.ATTESTATION.key(Long.MAX_VALUE),
-                        limit)
-                .stream()
-                .map(entry -> entry.decode(Attestation::readSigned))
+        for (long next = Math.max(0, fromHeight); ; ) {
+            List<Signed<Attestation>> signed = rowsFrom(ArchiveTable.ATTESTATION, next, limit, Attestation::readSigned);
+            if (signed.isEmpty()) {
+                return signed;
+            }
+            List<BlockRecord> records =
+                    rowsFrom(ArchiveTable.RECORD, signed.getFirst().statement().height(), limit, BlockRecord::read);
+            Set<Hash> blocks = records.stream().map(BlockRecord::block).collect(Collectors.toSet());
+            List<Signed<Attestation>> ofChain = signed.stream()
+                    .filter(root -> blocks.contains(root.statement().block()))
+                    .toList();
+            if (!ofChain.isEmpty() || records.isEmpty()) {
+                return ofChain;
+            }
+            next = records.getLast().height() + 1;
+        }
+    }
+
+    private <T> List<T> rowsFrom(ArchiveTable table, long height, int limit, Function<LayoutReader, T> read) {
+        return disk.scan(table.key(height), table.key(Long.MAX_VALUE), limit).stream()
+                .map(entry -> entry.decode(read))
                 .toList();
     }
 

@@ -281,6 +281,7 @@ public final class CheckpointKeeper {
     }
 
     private void onUnobtainable(long height) {
+        damaged.onBeyondRepair(CheckpointFile.nameAt(height));
         unobtainable.add(height);
         missed.remove(height);
     }

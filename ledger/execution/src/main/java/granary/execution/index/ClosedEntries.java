@@ -5,6 +5,7 @@ import granary.execution.archive.StoredBlocks;
 import granary.execution.index.store.EntrySlice;
 import granary.execution.index.store.IndexTable;
 import granary.execution.index.store.PageReader;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
@@ -92,6 +93,9 @@ public final class ClosedEntries implements ClosedRows {
                     lost.add(height);
                 }
             }
+            // Release 0.2.0 could keep the entries of a block that a recovery gave up, at the height of one that has
+            // fewer.
+            MalformedException.require(!pages.hasPageBeyond(record), "the entries are not those of their block");
             return ++height <= last;
         }
 

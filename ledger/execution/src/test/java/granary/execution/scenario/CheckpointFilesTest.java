@@ -127,6 +127,28 @@ class CheckpointFilesTest {
         assertThat(node.monitor().metric("checkpoint_files.replayed_from")).isEqualTo(2);
     }
 
+    /** B2352. */
+    @Test
+    void oneThatEveryExecutorHasLostIsReportedAsLostAndStopsNothing() {
+        Name name = aged.awaitFile("checkpoints");
+        aged.world.runFor(20_000);
+        SimFiles.Contents backup = contents(node, name);
+
+        layer.executors().forEach(executor -> executor.disk().files().remove(name));
+        aged.world.runFor(20_000);
+
+        assertThat(layer.executors()).allMatch(SimNode::isReady);
+        assertThat(node.status().detail()).isEqualTo("it has lost checkpoints 128, which its peers cannot supply");
+
+        var results = new Name("results", aged.world.genesis().volumes().of(PERIOD + 7));
+        SimFiles.Contents before = contents(node, results);
+        layer.executors().forEach(executor -> executor.disk().files().remove(results));
+        aged.world.runUntil(() -> before.equals(node.disk().files().durable().get(results)));
+
+        node.disk().files().tamper(name, backup.bytes().array());
+        aged.world.runUntil(() -> node.status().equals(NodeStatus.ready(node.height())));
+    }
+
     /** Each executor is wiped as soon as the one before says that it is ready. */
     @Test
     void checkpointsOutliveTheReplacementOfEveryDiskInTurn() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.chain.ClosedLog;
 import granary.execution.chain.LogTable;
+import granary.execution.index.store.IndexTable;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.codec.LayoutReader;
@@ -20,11 +21,11 @@ import granary.protocol.port.Writes;
 import granary.protocol.rows.RowLayout;
 import granary.protocol.rows.TieredDisk;
 import granary.protocol.salvage.SalvagedBlocks;
+import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimFiles;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
-import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ class ClosedHistoryTest {
     private static final int KEYS_FOR_A_FILE = KeyLogPage.ENTRIES + 1;
     private static final int RECORDS = 5;
     private static final int RESULTS = 6;
+    private static final int SUBTREES = 8;
 
     @Test
     void closedVolumesLeaveTheDatabaseAndAreStillServed() {
@@ -310,6 +312,40 @@ class ClosedHistoryTest {
                         name -> name.number() == aged.world.genesis().volumes().of(aged.earlyHeight));
     }
 
+    /** B2355. Release 0.2.0 could leave such an index. Another run of the network stands for the branch that was given up. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "0, 1", "1, 0"})
+    void anIndexOfABlockThatWasGivenUpIsNoticed(int givenUpTransfers, int trueTransfers) {
+        var other = new AgedLayer(64, 3);
+        var aged = new AgedLayer(64, 3);
+        for (AgedLayer run : List.of(other, aged)) {
+            run.layer.setLoad(0);
+            if ((run == other ? givenUpTransfers : trueTransfers) > 0) {
+                run.layer.order(run.layer.transfer(3, 4, run == other ? 1 : 2));
+            }
+            run.world.runUntil(() -> run.node.height() >= 12);
+            run.node.disk().writeBack();
+            run.node.crash();
+        }
+        byte[] from = IndexTable.SLICE.key();
+        byte[] until = IndexTable.BY_BUCKET.key();
+        Writes index = new Writes().deleteRange(from, until);
+        other.node
+                .disk()
+                .inspect()
+                .scan(from, until, Integer.MAX_VALUE)
+                .forEach(row -> index.put(row.key().array(), row.value().array()));
+        aged.node.markFaulty();
+        aged.node.disk().tamper(index);
+
+        aged.node.start();
+        aged.layer.setLoad(3);
+        aged.world.runFor(30_000);
+
+        assertThat(aged.node.monitor().metric(givenUpTransfers > 0 ? "alarm.wrong_file" : "history.files_damaged"))
+                .isPositive();
+    }
+
     /** B1184. */
     @Test
     void aDamagedLogIsFilledFromItsOwnSalvagedBlocks() {
@@ -486,8 +522,32 @@ class ClosedHistoryTest {
         assertThat(files.durable().values()).filteredOn(old::equals).hasSize(2);
     }
 
+    /** B2351. The peaks of a volume's history stay in the database, so no filing replaces them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void damageToAClosedRowThatIsNeverFiledDoesNotKeepAnExecutorRefilling(boolean restarts) {
+        var aged = new AgedLayer(VOLUME_BLOCKS, 3);
+        aged.world.runUntil(() -> aged.node.height() > VOLUME_BLOCKS);
+        Transaction provenByThePeak = aged.layer.transfer(3, 4, 1);
+        aged.layer.order(provenByThePeak);
+        aged.world.runFor(40_000);
+        aged.layer.setLoad(0);
+        aged.node.disk().rot(aged.earlyKey(SUBTREES));
+
+        if (restarts) {
+            aged.node.restart();
+        } else {
+            aged.layer.inquirer(2).watch(aged.node, provenByThePeak);
+            aged.world.runUntil(() -> !aged.node.isReady());
+        }
+
+        assertThat(aged.world.reaches(aged.node::isReady, 200_000)).isTrue();
+        assertThat(aged.node.disk().hasRot()).isFalse();
+        aged.assertHoldsEverything(aged.node);
+    }
+
+    /** B2249. */
     @Test
-    @KnownBug(value = "B2249", failsWith = "the files that it serves")
     void attestationsAreStillServedAfterTheLossOfTheDatabase() {
         var aged = new AgedLayer(VOLUME_BLOCKS, 3);
         aged.world.runFor(50_000);

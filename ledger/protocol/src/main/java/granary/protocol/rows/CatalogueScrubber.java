@@ -96,6 +96,7 @@ final class CatalogueScrubber {
         Place before = place;
         host.workers().runInBackground(this::scrubSlice, findings -> {
             damaged.add(findings.lost);
+            startCheck.reportTo(host.monitor());
             if (fileCount >= 0) {
                 damaged.onAllListed();
             }

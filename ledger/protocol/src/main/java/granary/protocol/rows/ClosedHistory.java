@@ -43,7 +43,7 @@ public final class ClosedHistory {
         this.host = host;
         this.disk = disk;
         this.kinds = kinds;
-        databaseCheck = new DatabaseCheck(host, disk.database(), disk::firstOpenKeyFrom);
+        databaseCheck = new DatabaseCheck(host, disk.database(), disk);
         damaged = new DamagedFiles(disk, host.monitor(), databaseCheck);
         queues = kinds.stream()
                 .map(kind -> new FilingQueue(host, disk, kind, damaged))

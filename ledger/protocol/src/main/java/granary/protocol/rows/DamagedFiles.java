@@ -21,6 +21,7 @@ public final class DamagedFiles {
     private final Monitor monitor;
     private final DatabaseCheck databaseCheck;
     private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
+    private final NavigableSet<Name> beyondRepair = new TreeSet<>();
     private boolean allListed;
 
     DamagedFiles(Disk disk, Monitor monitor, DatabaseCheck databaseCheck) {
@@ -52,16 +53,30 @@ public final class DamagedFiles {
         return Collections.unmodifiableNavigableSet(byKind.getOrDefault(kind, Collections.emptyNavigableSet()));
     }
 
+    /** Counts those that can be repaired. */
     public int count() {
-        return byKind.values().stream().mapToInt(Set::size).sum();
+        return byKind.values().stream().mapToInt(Set::size).sum() - beyondRepair.size();
     }
 
-    /** Names the highest file of each kind. */
+    /** Names the highest file of each kind that can be repaired. */
     public List<Name> examples() {
         return byKind.entrySet().stream()
-                .filter(kind -> !kind.getValue().isEmpty())
-                .map(kind -> new Name(kind.getKey(), kind.getValue().last()))
+                .flatMap(kind -> kind.getValue().descendingSet().stream()
+                        .map(number -> new Name(kind.getKey(), number))
+                        .filter(name -> !beyondRepair.contains(name))
+                        .limit(1))
                 .toList();
+    }
+
+    /** Notes that the peers cannot supply the file, if it is one of these. */
+    public void onBeyondRepair(Name name) {
+        if (numbersOf(name.kind()).contains(name.number())) {
+            beyondRepair.add(name);
+        }
+    }
+
+    NavigableSet<Name> beyondRepair() {
+        return Collections.unmodifiableNavigableSet(beyondRepair);
     }
 
     public void add(List<Name> names) {
@@ -84,6 +99,7 @@ public final class DamagedFiles {
     public Writes onFiled(Name name, Writes writes) {
         if (requireNonNull(byKind.get(name.kind())).remove(name.number())) {
             monitor.count("history.files_repaired", 1);
+            beyondRepair.remove(name);
             FileCatalogue.DAMAGED.remove(writes, name);
         }
         return FileCatalogue.FILED.add(writes, name);

@@ -52,6 +52,35 @@ final class FiledRows {
         return layout.numberOf(key) < open ? layout.firstKey(Byte.toUnsignedInt(key[0]), open) : key;
     }
 
+    /**
+     * Whether there is damage among the next so many rows of the closed files that have yet to be written. Filing finds those by
+     * their first table. It never comes back to the rows that a written file has left in the database.
+     */
+    boolean hasUnfiledDamageFrom(byte[] key, int rows) {
+        int table = Byte.toUnsignedInt(key[0]);
+        int firstTable = layout.tables().getFirst();
+        long from = layout.numberOf(key);
+        long open = closedBelow;
+        try {
+            for (long next = from, left = rows; next < open && left > 0; next++) {
+                List<Disk.Entry> unfiled =
+                        database.scan(layout.firstKey(firstTable, next), layout.firstKey(firstTable, open), 1);
+                if (unfiled.isEmpty()) {
+                    break;
+                }
+                next = layout.numberOf(unfiled.getFirst().key().array());
+                left -= database.scan(
+                                next == from ? key : layout.firstKey(table, next),
+                                layout.firstKey(table, next + 1),
+                                rows)
+                        .size();
+            }
+            return false;
+        } catch (DiskDamagedException _) {
+            return true;
+        }
+    }
+
     /** A task that is still reading the old file adds its frame to the old cache. */
     void onReplaced() {
         cache = new AtomicReference<>(List.of());

@@ -167,7 +167,10 @@ final class FilingJob {
             return;
         }
         boolean listed = FileCatalogue.FILED.has(disk, name);
-        RowFile older = open(listed ? disk.files().open(name) : null);
+        ImmutableFiles.Reader found = listed || kind.isLastCopy() ? disk.files().open(name) : null;
+        RowFile present = open(found);
+        RowFile older = listed ? present : open(null);
+        leavesRowsBehind = !listed && found != null;
         Function<byte[], RowFrame> olderFrames = key -> {
             RowFrame frame = older.frameAt(key);
             // Only an examination shows that the database has what a damaged frame held.
@@ -199,9 +202,7 @@ final class FilingJob {
                 runCheck(kind.check(name.number()), synced, () -> {
                     if (areAllAvailable()) {
                         if (leavesRowsBehind) {
-                            SetAsideRows.keep(disk.files(), name, true);
-                        } else if (kind.isLastCopy() && !FileCatalogue.FILED.has(disk, name)) {
-                            SetAsideRows.keep(disk.files(), name, false);
+                            SetAsideRows.keep(disk.files(), name);
                         }
                         target.publish();
                         end(Ending.FILED);

@@ -7,6 +7,7 @@ import granary.protocol.port.ImmutableFiles;
 import granary.protocol.volume.RepairProgress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -45,7 +46,8 @@ public final class HistoryStatus {
         if (status.state() == NodeStatus.State.READY && !damaged.areAllListed()) {
             return new NodeStatus(NodeStatus.State.REFILLING, status.height(), "it is checking its data");
         }
-        if (status.state() == NodeStatus.State.HALTED || (missing == 0 && damaged.count() == 0)) {
+        NavigableSet<ImmutableFiles.Name> lost = damaged.beyondRepair();
+        if (status.state() == NodeStatus.State.HALTED || (missing == 0 && damaged.count() == 0 && lost.isEmpty())) {
             return status;
         }
         var parts = new ArrayList<String>();
@@ -62,7 +64,10 @@ public final class HistoryStatus {
         if (missing > 0 && !parts.isEmpty()) {
             parts.add("in all it " + progress.describe());
         }
-
+        if (!lost.isEmpty()) {
+            parts.add("it has lost " + lost.last() + (lost.size() > 1 ? " and others" : "")
+                    + ", which its peers cannot supply");
+        }
         return new NodeStatus(
                 !isIntact() && status.state() == NodeStatus.State.READY ? NodeStatus.State.REFILLING : status.state(),
                 status.height(),

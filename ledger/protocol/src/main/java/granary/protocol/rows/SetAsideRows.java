@@ -7,6 +7,7 @@ import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.protocol.port.Writes;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * Keeps the damaged files of a kind whose rows no peer has, and reads them again now and then. Rows that have become readable go back
@@ -18,9 +19,6 @@ final class SetAsideRows {
 
     /** The longest such pause. A bad sector can hold up its disk for seconds. */
     private static final long MOST_PAUSE_MILLIS = 86_400_000;
-
-    /** Copies from this number on outlived their database. They may be of a branch that was given up, so they are only kept. */
-    private static final int FIRST_UNLISTED = Name.COPIES / 2;
 
     private final Host host;
     private final Disk database;
@@ -36,14 +34,23 @@ final class SetAsideRows {
     }
 
     /** Runs as a task. */
-    static void keep(ImmutableFiles files, Name name, boolean isListed) {
-        int first = isListed ? 0 : FIRST_UNLISTED;
-        long from = name.aside(first).number();
-        List<Long> earlier = files.numbers(name.aside(first).kind(), from, from + FIRST_UNLISTED - 1);
-        files.setAside(name, first + (earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - from)));
+    static void keep(ImmutableFiles files, Name name) {
+        long from = name.aside(0).number();
+        List<Long> earlier = files.numbers(name.aside(0).kind(), from, from + Name.COPIES - 1);
+        files.setAside(name, earlier.isEmpty() ? 0 : Math.toIntExact(earlier.getLast() + 1 - from));
     }
 
+    /** Lists the files that have outlived their database. Filing must not begin before this. */
     void start() {
+        var unlisted = new TreeSet<>(numbersOf(layout.kind()));
+        FileCatalogue.FILED
+                .between(database, layout.kind(), 0, Long.MAX_VALUE, Integer.MAX_VALUE)
+                .forEach(name -> unlisted.remove(name.number()));
+        if (!unlisted.isEmpty()) {
+            var writes = new Writes();
+            unlisted.forEach(number -> FileCatalogue.FILED.add(writes, layout.nameOf(number)));
+            database.write(writes, () -> {});
+        }
         if (!numbersOf(asideKind()).isEmpty()) {
             readSoon();
         }
@@ -71,13 +78,8 @@ final class SetAsideRows {
         return layout.nameOf(0).aside(0).kind();
     }
 
-    /** A node that has filed nothing has no use for any of them. */
-    private List<Long> numbersOf(String asideKind) {
-        return FileCatalogue.FILED
-                        .between(database, layout.kind(), 0, Long.MAX_VALUE, 1)
-                        .isEmpty()
-                ? List.of()
-                : database.files().numbers(asideKind, 0, Long.MAX_VALUE);
+    private List<Long> numbersOf(String kind) {
+        return database.files().numbers(kind, 0, Long.MAX_VALUE);
     }
 
     private void read(String kind, List<Long> numbers, int index) {
@@ -91,13 +93,10 @@ final class SetAsideRows {
                         rows -> database.write(rows, () -> read(kind, numbers, index + 1)));
     }
 
-    /** Runs as a task. After the loss of the database no file of this kind is believed until it has been written again. */
+    /** Runs as a task. */
     private Writes rowsOnlyIn(Name aside) {
         ImmutableFiles files = database.files();
         var found = new Writes();
-        if (aside.number() % Name.COPIES >= FIRST_UNLISTED || !FileCatalogue.FILED.has(database, aside.original())) {
-            return found;
-        }
         boolean isSound = true;
         try (RowFile kept = RowFile.of(files.open(aside), layout.label());
                 RowFile successor = RowFile.of(files.open(aside.original()), layout.label())) {

@@ -6,6 +6,7 @@ import granary.protocol.port.Disk;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Writes;
+import granary.protocol.volume.DatabaseCheck;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A disk whose reads also find the rows that have moved into files. A scan of such rows must stay within one table, and
  * {@link #last} sees only the database, which always has the newest rows.
  */
-public final class TieredDisk implements Disk {
+public final class TieredDisk implements Disk, DatabaseCheck.Repairs {
     private final Disk database;
     private final @Nullable FiledRows[] byTable = new FiledRows[1 << Byte.SIZE];
 
@@ -79,8 +80,13 @@ public final class TieredDisk implements Disk {
         return key.length == 0 ? null : byTable[Byte.toUnsignedInt(key[0])];
     }
 
-    /** Returns this key, or the first of its table that is not closed. */
-    byte[] firstOpenKeyFrom(byte[] key) {
+    @Override
+    public boolean replacesDamageFrom(byte[] key, int rows) {
+        return requireNonNull(rowsAt(key)).hasUnfiledDamageFrom(key, rows);
+    }
+
+    @Override
+    public byte[] firstOpenKeyFrom(byte[] key) {
         FiledRows filed = rowsAt(key);
         return filed == null ? key : filed.firstOpenKeyFrom(key);
     }

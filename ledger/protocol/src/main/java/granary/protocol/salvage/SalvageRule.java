@@ -6,13 +6,16 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
 import granary.protocol.port.NodeIdentity;
+import granary.protocol.state.Attestation;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Chooses the rows of one node's damaged database that its next database begins with. */
 public final class SalvageRule {
@@ -31,13 +34,16 @@ public final class SalvageRule {
     /** The first byte of the keys of the finalizations in an executor's log. */
     public static final int LOG_FINALIZATIONS_TABLE = 23;
 
+    /** The first byte of the keys of an executor's attestations. */
+    public static final int ATTESTATIONS_TABLE = 7;
+
     /** The rows whose keys begin alike. */
     public static final class Table {
         private final byte[] prefix;
         private final boolean isProvenByHash;
-        private final UnaryOperator<Disk.Entry> kept;
+        private final Function<Disk.Entry, List<Disk.Entry>> kept;
 
-        private Table(byte[] prefix, boolean isProvenByHash, UnaryOperator<Disk.Entry> kept) {
+        private Table(byte[] prefix, boolean isProvenByHash, Function<Disk.Entry, List<Disk.Entry>> kept) {
             this.isProvenByHash = isProvenByHash;
             this.prefix = prefix;
             this.kept = kept;
@@ -65,11 +71,17 @@ public final class SalvageRule {
     public SalvageRule(NodeIdentity identity) {
         self = identity.self();
         code = identity.verifier().batches().code();
-        tables = switch (self.layer()) {
-            case STORAGE -> List.of(new Table(new byte[] {PIECES_TABLE}, true, this::ownPiece));
+        var evidence = new Table(
+                EvidenceStore.prefixOfItems(), false, row -> EvidenceStore.rowsToSalvage(row, identity.verifier()));
+        Stream<Table> ofLayer = switch (self.layer()) {
+            case STORAGE -> Stream.of(new Table(new byte[] {PIECES_TABLE}, true, this::ownPiece));
             case ORDERING -> chainTables(CHAIN_BLOCKS_TABLE, CHAIN_FINALIZATIONS_TABLE);
-            case EXECUTION -> chainTables(LOG_BLOCKS_TABLE, LOG_FINALIZATIONS_TABLE);
+            case EXECUTION ->
+                Stream.concat(
+                        chainTables(LOG_BLOCKS_TABLE, LOG_FINALIZATIONS_TABLE),
+                        Stream.of(new Table(new byte[] {ATTESTATIONS_TABLE}, false, this::ownAttestation)));
         };
+        tables = Stream.concat(Stream.of(evidence), ofLayer).toList();
     }
 
     /** No row outside these is kept. */
@@ -78,35 +90,42 @@ public final class SalvageRule {
     }
 
     /** Takes a row whose checksum holds, even one that had been deleted, and returns what to write for it. */
-    public Optional<Disk.Entry> keep(Disk.Entry row) {
+    public List<Disk.Entry> keep(Disk.Entry row) {
         try {
             return tables.stream()
                     .filter(table -> table.has(row.key().array()))
                     .findFirst()
-                    .map(table -> table.kept.apply(row));
+                    .map(table -> table.kept.apply(row))
+                    .orElse(List.of());
         } catch (MalformedException _) {
-            return Optional.empty();
+            return List.of();
         }
     }
 
     /** Takes a row that may be damaged, or made up by a member. */
-    public Optional<Disk.Entry> keepUnchecked(Disk.Entry row) {
+    public List<Disk.Entry> keepUnchecked(Disk.Entry row) {
         return tables.stream()
                         .anyMatch(table ->
                                 table.isProvenByHash && table.has(row.key().array()))
                 ? keep(row)
-                : Optional.empty();
+                : List.of();
     }
 
-    private static List<Table> chainTables(int blocks, int finalizations) {
-        return List.of(
-                new Table(SalvagedBlocks.prefix(), false, UnaryOperator.identity()),
-                new Table(new byte[] {(byte) blocks}, true, SalvagedBlocks::ofBlock),
-                new Table(new byte[] {(byte) finalizations}, false, SalvagedBlocks::ofFinalization));
+    private static Stream<Table> chainTables(int blocks, int finalizations) {
+        return Stream.of(
+                new Table(SalvagedBlocks.prefix(), false, List::of),
+                new Table(new byte[] {(byte) blocks}, true, row -> List.of(SalvagedBlocks.ofBlock(row))),
+                new Table(
+                        new byte[] {(byte) finalizations}, false, row -> List.of(SalvagedBlocks.ofFinalization(row))));
+    }
+
+    private List<Disk.Entry> ownAttestation(Disk.Entry row) {
+        Signed<Attestation> signed = LayoutReader.decode(row.value().array(), Attestation::readSigned);
+        return signed.signer() == self.index() ? List.of(row) : List.of();
     }
 
     /** The damage may be that a file of another seat lies in the database. Several pieces prove a batch wrongly coded. */
-    private Disk.Entry ownPiece(Disk.Entry row) {
+    private List<Disk.Entry> ownPiece(Disk.Entry row) {
         var in = new LayoutReader(row.value().array());
         BatchHeader header = BatchHeader.read(in);
         List<Piece> pieces = in.each(in.u8(), Piece::read);
@@ -123,6 +142,6 @@ public final class SalvageRule {
                 "the piece is another seat's");
         MalformedException.require(
                 pieces.stream().allMatch(piece -> code.belongs(header, piece)), "a piece does not match its root");
-        return row;
+        return List.of(row);
     }
 }

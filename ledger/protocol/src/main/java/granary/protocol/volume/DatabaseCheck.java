@@ -6,7 +6,6 @@ import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.Host;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * Reads the whole database at a start, before the node says that it is ready. It waits a while before it lets the host hear of damage.
@@ -30,6 +29,21 @@ public final class DatabaseCheck {
 
     private static final int LAST_TABLE = 0xfe;
 
+    /** Says, in a task, which damage is repaired in place. By default none is. */
+    public interface Repairs {
+        Repairs NONE = new Repairs() {};
+
+        /** Returns this key, or the first of its table that is not closed. */
+        default byte[] firstOpenKeyFrom(byte[] key) {
+            return key;
+        }
+
+        /** Whether filing will replace the damage that lies among so many closed rows from this key on. */
+        default boolean replacesDamageFrom(byte[] key, int rows) {
+            return false;
+        }
+    }
+
     private record Place(Bytes key) {
         int table() {
             return Byte.toUnsignedInt(key.array()[0]);
@@ -37,19 +51,18 @@ public final class DatabaseCheck {
     }
 
     /** Damage at the next place may be of a kind that is repaired there. */
-    private record Slice(Place next, boolean metDamage, boolean isRepairable) {}
+    private record Slice(Place next, long bytes, boolean metDamage, boolean isRepairable) {}
 
     private final Host host;
     private final Disk database;
-    private final UnaryOperator<byte[]> firstOpenKey;
+    private final Repairs repairs;
     private int triesLeft = -1;
     private boolean hasPassed;
 
-    /** The function runs in a task, and returns its key, or a higher one of that table if damage below it is repaired in place. */
-    public DatabaseCheck(Host host, Disk database, UnaryOperator<byte[]> firstOpenKey) {
+    public DatabaseCheck(Host host, Disk database, Repairs repairs) {
         this.host = host;
         this.database = database;
-        this.firstOpenKey = firstOpenKey;
+        this.repairs = repairs;
     }
 
     public void start() {
@@ -69,6 +82,7 @@ public final class DatabaseCheck {
     }
 
     private void onRead(Slice slice) {
+        host.monitor().count(StartCheck.BYTES_METRIC, slice.bytes());
         if (!slice.metDamage()) {
             checkFrom(slice.next());
             return;
@@ -82,11 +96,12 @@ public final class DatabaseCheck {
     /** Runs as a task. */
     private Slice readSlice(Place from, boolean isLastTry) {
         Place place = from;
-        for (long spent = 0; spent < SLICE_BYTES && place.table() <= LAST_TABLE; ) {
+        long spent = 0;
+        while (spent < SLICE_BYTES && place.table() <= LAST_TABLE) {
             byte[] key = place.key().array();
-            byte[] open = firstOpenKey.apply(key);
-            boolean isRepairable = Arrays.compareUnsigned(key, open) < 0;
-            byte[] until = isRepairable ? open : new byte[] {(byte) (place.table() + 1)};
+            byte[] open = repairs.firstOpenKeyFrom(key);
+            boolean isClosed = Arrays.compareUnsigned(key, open) < 0;
+            byte[] until = isClosed ? open : new byte[] {(byte) (place.table() + 1)};
             try {
                 List<Disk.Entry> rows = database.scan(key, until, ROWS_PER_SCAN);
                 spent += rows.stream()
@@ -95,12 +110,13 @@ public final class DatabaseCheck {
                 place = new Place(Bytes.wrap(
                         rows.size() < ROWS_PER_SCAN ? until : rows.getLast().nextKey()));
             } catch (DiskDamagedException e) {
+                boolean isRepairable = isClosed && repairs.replacesDamageFrom(key, ROWS_PER_SCAN);
                 if (isLastTry && !isRepairable) {
                     throw e;
                 }
-                return new Slice(place, true, isRepairable);
+                return new Slice(place, spent, true, isRepairable);
             }
         }
-        return new Slice(place, false, false);
+        return new Slice(place, spent, false, false);
     }
 }

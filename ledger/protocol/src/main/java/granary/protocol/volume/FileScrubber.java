@@ -156,6 +156,7 @@ public final class FileScrubber {
         replacedDuringSlice.clear();
         host.workers().runInBackground(() -> checkSlice(first, expected, depth), findings -> {
             report(findings);
+            startCheck.reportTo(host.monitor());
             checkFrom(findings.next().number(), depth);
         });
     }

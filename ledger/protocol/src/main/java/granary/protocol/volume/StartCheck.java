@@ -1,11 +1,15 @@
 package granary.protocol.volume;
 
 import granary.protocol.port.ImmutableFiles;
+import granary.protocol.port.Monitor;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Checks the files that a node finds at its start, in slices. The node is not ready until every byte of them has been read. */
 public final class StartCheck {
+    /** Counts what the checks of a start have read, so that an alert can tell a long check from a node that is stuck. */
+    public static final String BYTES_METRIC = "start_check_bytes";
+
     /** A task opens no further file once it has read this much. */
     private static final long SLICE_BYTES = 64 << 20;
 
@@ -22,6 +26,7 @@ public final class StartCheck {
     }
 
     private long sliceBytes;
+    private long unreportedBytes;
 
     /** Checks one file by itself. */
     public static Optional<FileFlaw> flawInWhole(
@@ -39,6 +44,7 @@ public final class StartCheck {
             }
             long offset = depth == Depth.WHOLE ? 0 : file.length() - 1;
             sliceBytes += file.length() - offset;
+            unreportedBytes += file.length() - offset;
             do {
                 if (file.read(offset, Math.clamp(file.length() - offset, 1, READ_BYTES)) == null) {
                     return Optional.of(FileFlaw.DAMAGED);
@@ -47,6 +53,12 @@ public final class StartCheck {
             } while (offset < file.length());
             return isRight.test(file) ? Optional.empty() : Optional.of(FileFlaw.WRONG);
         }
+    }
+
+    /** Call this between tasks. */
+    public void reportTo(Monitor monitor) {
+        monitor.count(BYTES_METRIC, unreportedBytes);
+        unreportedBytes = 0;
     }
 
     /** Runs as a task, and returns whether that should end. The next file then begins another slice. */

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -70,7 +69,7 @@ public final class DatabaseSalvage implements AutoCloseable {
         return files.size();
     }
 
-    /** The pieces, blocks and finalizations that have been copied. */
+    /** The rows that have been copied. */
     public long rows() {
         return rows;
     }
@@ -132,8 +131,8 @@ public final class DatabaseSalvage implements AutoCloseable {
     }
 
     /** A row that is already there is skipped, or each attempt on a full disk would leave less room for the next. */
-    private void keep(Optional<Disk.Entry> found) {
-        found.filter(row -> store.get(row.key().array()) == null).ifPresent(row -> {
+    private void keep(List<Disk.Entry> found) {
+        found.stream().filter(row -> store.get(row.key().array()) == null).forEach(row -> {
             unwritten.put(row.key().array(), row.value().array());
             unwrittenBytes += row.value().length();
             rows++;

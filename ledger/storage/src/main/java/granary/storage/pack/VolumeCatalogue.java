@@ -132,6 +132,7 @@ public final class VolumeCatalogue {
             wrong = wrong.minus(one);
         }
         if (flaw == FileFlaw.MISSING && packs.present().contains(volume)) {
+            monitor.count("packs_damaged", damaged.contains(volume) ? 0 : 1);
             absent = absent.plus(one);
             damaged = damaged.minus(one);
             onChanged();

@@ -98,6 +98,7 @@ class FileScrubberTest {
         world.runUntil(() -> node.machine(Scrubbing.class).scrubber().hasReadAll());
 
         assertThat(lost).containsExactly(199L);
+        assertThat(node.monitor().metric("start_check_bytes")).isBetween(600L << 20, 601L << 20);
     }
 
     private void write(int files, int length) {

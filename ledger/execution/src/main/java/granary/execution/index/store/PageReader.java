@@ -99,6 +99,11 @@ public final class PageReader {
                         .allMatch(page -> disk.get(IndexTable.PAGE.key(block.height(), page)) != null);
     }
 
+    public boolean hasPageBeyond(BlockRecord block) {
+        return disk.get(IndexTable.PAGE.key(block.height(), Math.ceilDiv(block.entries(), EntrySlice.PAGE_ENTRIES)))
+                != null;
+    }
+
     /** Returns nothing if the slice is not stored, or if the block has no such slice. */
     public Optional<EntrySlice> slice(long height, int number) {
         return Optional.ofNullable(disk.get(IndexTable.SLICE.key(height, number)))

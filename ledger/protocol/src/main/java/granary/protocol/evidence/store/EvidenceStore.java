@@ -1,6 +1,7 @@
 package granary.protocol.evidence.store;
 
 import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.evidence.Evidence;
@@ -17,6 +18,7 @@ import granary.protocol.port.Writes;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,20 @@ public final class EvidenceStore {
     public EvidenceStore(Disk disk) {
         this.disk = disk;
         disk.scan(FIRST_KEY, PAST_KEYS, Integer.MAX_VALUE).forEach(entry -> kept.add(entry.key()));
+    }
+
+    public static byte[] prefixOfItems() {
+        return PAST_KEYS.clone();
+    }
+
+    /** Takes an item's row from a damaged database. If it proves what it says, this returns it with the row that lists it. */
+    public static List<Disk.Entry> rowsToSalvage(Disk.Entry item, Verifier verifier) {
+        byte[] label = Arrays.copyOfRange(
+                item.key().array(), PAST_KEYS.length, item.key().length());
+        return verifier.evidence(LayoutReader.decode(item.value().array(), Evidence::read))
+                        instanceof Verified<Evidence>
+                ? List.of(item, new Disk.Entry(Bytes.wrap(label), Bytes.wrap(new byte[0])))
+                : List.of();
     }
 
     public void enter(Verifier present) {
