@@ -218,6 +218,58 @@ tests:
               runbook: docs/operations.md#node-not-ready
       - {alertname: GranaryNodeNotReady, eval_time: 29m}
 
+  - name: a rereads a large disk, b sticks in that, c is also behind, and d starts again and again (B2353)
+    interval: 1m
+    input_series:
+      - {series: 'granary_state{job="granary", instance="a", state="refilling"}', values: 1x59 0x9}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="a"}', values: 0+9x59 531x9}
+      - {series: 'granary_state{job="granary", instance="b", state="refilling"}', values: 1x59 0x9}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="b"}', values: 0+9x19 171x49}
+      - {series: 'granary_state{job="granary", instance="c", state="catching-up"}', values: 1x59 0x9}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="c"}', values: 0+9x69}
+      - {series: 'granary_state{job="granary", instance="d", state="refilling"}', values: 1x59 0x9}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="d"}', values: 0+9x69}
+      - {series: 'process_start_time_seconds{job="granary", instance="d"}', values: 0+60x69}
+    alert_rule_test:
+      - alertname: GranaryNodeNotReady
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: b}
+            exp_annotations:
+              summary: "b has been catching up or refilling for 15 minutes."
+              runbook: docs/operations.md#node-not-ready
+          - exp_labels: {severity: ticket, job: granary, instance: c}
+            exp_annotations:
+              summary: "c has been catching up or refilling for 15 minutes."
+              runbook: docs/operations.md#node-not-ready
+          - exp_labels: {severity: ticket, job: granary, instance: d}
+            exp_annotations:
+              summary: "d has been catching up or refilling for 15 minutes."
+              runbook: docs/operations.md#node-not-ready
+
+  - name: a file of history and a pack are damaged (B2354)
+    interval: 1m
+    input_series:
+      - {series: 'granary_disk_damages_total{job="granary", instance="a"}', values: 0x89}
+      - {series: 'granary_history_files_total{job="granary", instance="a", event="filed"}', values: 0+1x89}
+      - {series: 'granary_history_files_total{job="granary", instance="a", event="damaged"}', values: 0x9 1x79}
+      - {series: 'granary_disk_damages_total{job="granary", instance="b"}', values: 0x89}
+      - {series: 'granary_packs_damaged_total{job="granary", instance="b"}', values: 0x9 1x79}
+    alert_rule_test:
+      - {alertname: GranaryDataLost, eval_time: 9m}
+      - alertname: GranaryDataLost
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: a}
+            exp_annotations:
+              summary: "a has found its data damaged, lost or old."
+              runbook: docs/operations.md#data-lost
+          - exp_labels: {severity: ticket, job: granary, instance: b}
+            exp_annotations:
+              summary: "b has found its data damaged, lost or old."
+              runbook: docs/operations.md#data-lost
+      - {alertname: GranaryDataLost, eval_time: 80m}
+
   - name: a node lags
     interval: 1m
     input_series:

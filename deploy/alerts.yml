@@ -16,7 +16,9 @@ groups:
 
       # These two may be above zero when first scraped, which increase() would miss. So their alerts compare by hand.
       - record: granary:data_losses
-        expr: granary_disk_damages_total + (granary_disk_losses_total or 0 * granary_disk_damages_total)
+        expr: |
+          granary_disk_damages_total + (granary_disk_losses_total or 0 * granary_disk_damages_total)
+          + (granary_packs_damaged_total or sum without (event) (granary_history_files_total{event="damaged"}) or 0 * granary_disk_damages_total)
 
       - record: granary:node_blames
         expr: sum by (job, peer, fault) (granary_blames_total{peer!~"member:.*"})
@@ -123,8 +125,14 @@ groups:
           summary: "{{ $labels.instance }} has halted, and signs nothing."
           runbook: docs/operations.md#node-halted
 
+      # After every start a node rereads its disk, which may take hours. That does not count while it works and the reading goes on.
       - alert: GranaryNodeNotReady
-        expr: max by (job, instance) (granary_state{state=~"catching-up|refilling"}) == 1
+        expr: |
+          max by (job, instance) (
+            granary_state{state="catching-up"}
+            or (granary_state{state="refilling"} unless on (job, instance) (
+              rate(granary_start_check_bytes_total[2m]) > 0 unless on (job, instance) changes(process_start_time_seconds[1h]) > 2))
+          ) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
