@@ -1,6 +1,7 @@
 package granary.execution.scenario;
 
 import granary.protocol.port.Disk;
+import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.VoteMark;
 import granary.protocol.port.Workers;
 import granary.protocol.port.Writes;
@@ -72,6 +73,11 @@ final class WorkRecorder {
             @Override
             public List<Entry> scan(byte[] from, byte[] until, int limit) {
                 return disk.scan(from, until, limit);
+            }
+
+            @Override
+            public ImmutableFiles files() {
+                return disk.files();
             }
 
             @Override
