@@ -48,7 +48,8 @@
  *       checked again before the node believes that it has lost something. Ordering may fork, so nothing is deleted
  *       without a seal too.
  *   <li><b>Execution:</b> a lane is suspended only for a batch that this node has itself found void. Only
- *       deletion, packing, jumping and readiness after a loss wait for a seal.
+ *       deletion, packing, jumping and readiness after a loss wait for a seal. It counts only with its finalization, and times
+ *       are taken from blocks.
  *   <li><b>Its own clock and disk:</b> only the chain's time decides what is kept and when it is ready. An empty disk
  *       is always a loss, and any other may be an old copy.
  * </ul>

@@ -58,10 +58,7 @@ final class ChainJumper {
 
     void onSealed(Attestation sealed) {
         if (isWorthLooking(sealed.height(), sealed.timeMillis())) {
-            descend(
-                    new BlockDescent.Anchor(sealed.height(), sealed.block()),
-                    Long.MAX_VALUE,
-                    sealed.timeMillis() - lifetimeMillis);
+            descend(new BlockDescent.Anchor(sealed.height(), sealed.block()), Long.MAX_VALUE, Long.MIN_VALUE);
         }
     }
 
@@ -75,22 +72,24 @@ final class ChainJumper {
         return volumes.lastHeight(volumes.of(followed.get().height() + 1));
     }
 
-    private void descend(BlockDescent.Anchor anchor, long aboveMillis, long latestMillis) {
+    /** Every time is taken from the blocks, since in the first epoch only the executors vouch for a seal's. */
+    private void descend(BlockDescent.Anchor anchor, long aboveMillis, long newestMillis) {
         descending = true;
         blocks.fetch(anchor, lowestTarget(), run -> {
             descending = false;
+            long sealedMillis = Math.max(newestMillis, run.getLast().header().timeMillis());
             long nextMillis = aboveMillis;
             for (Block block : run.reversed()) {
                 if (block.height() >= lowestTarget()
                         && block.height() == volumes.lastHeight(volumes.of(block.height()))
-                        && nextMillis <= latestMillis) {
+                        && nextMillis <= sealedMillis - lifetimeMillis) {
                     found.accept(new Jump(block.header(), nextMillis));
                     return;
                 }
                 nextMillis = block.header().timeMillis();
             }
             if (run.getFirst().height() > lowestTarget()) {
-                descend(BlockDescent.Anchor.parentOf(run.getFirst().header()), nextMillis, latestMillis);
+                descend(BlockDescent.Anchor.parentOf(run.getFirst().header()), nextMillis, sealedMillis);
             }
         });
     }

@@ -38,12 +38,14 @@ final class PieceDeleter {
     /** Expired pieces are deleted this many at a time. */
     private static final int PIECES_PER_WRITE = 256;
 
+    private record Followed(Hash digest, long timeMillis) {}
+
     private final Host host;
     private final Disk disk;
     private final Consumer<Attestation> verified;
 
-    /** The digests of the last blocks followed, by height. A block is here only once all that it changed is written. */
-    private final NavigableMap<Long, Hash> followed = new TreeMap<>();
+    /** The last blocks followed, by height. A block is here only once all that it changed is written. */
+    private final NavigableMap<Long, Followed> followed = new TreeMap<>();
 
     /** The executors that have an open request from us. Each may answer once, which bounds what we check. */
     private final BitSet asked = new BitSet();
@@ -78,7 +80,10 @@ final class PieceDeleter {
 
     /** Call this once the changes that the segment caused are written. */
     void onFollowed(ChainSegment segment) {
-        segment.blocks().forEach(block -> followed.put(block.height(), block.digest()));
+        segment.blocks()
+                .forEach(block -> followed.put(
+                        block.height(),
+                        new Followed(block.digest(), block.header().timeMillis())));
         followedMillis = segment.last().timeMillis();
         Attestation reached = ahead;
         if (reached != null) {
@@ -112,22 +117,23 @@ final class PieceDeleter {
         asked.clear(executor.index());
         ExecutionVerifier present = verifier.execution();
         BranchCheck ofEpoch = branch;
-        host.workers().run(() -> present.agreed(seal.attestation(), seal.executors()), verdict -> {
+        host.workers().run(() -> present.presentSeal(seal), verdict -> {
             switch (verdict) {
-                case Verified<Attestation> sealed -> {
+                case Verified<Seal> sealed -> {
                     ofEpoch.onSeal(executor, sealed.value().height());
-                    onSealed(sealed.value());
-                    verified.accept(sealed.value());
+                    onSealed(sealed.value().attestation());
+                    verified.accept(sealed.value().attestation());
                 }
-                case Rejected<Attestation>(Fault fault) -> host.monitor().blame(executor, fault);
+                case Rejected<Seal>(Fault fault) -> host.monitor().blame(executor, fault);
             }
         });
     }
 
+    /** The time is taken from the block, since in the first epoch only the executors vouch for a seal's. */
     private void onSealed(Attestation sealed) {
-        Hash own = followed.get(sealed.height());
-        if (sealed.block().equals(own)) {
-            sealedMillis = Math.max(sealedMillis, sealed.timeMillis());
+        Followed own = followed.get(sealed.height());
+        if (own != null && sealed.block().equals(own.digest())) {
+            sealedMillis = Math.max(sealedMillis, own.timeMillis());
             sealedHeight = Math.max(sealedHeight, sealed.height());
             deleteMore();
         } else if (own != null

@@ -70,8 +70,13 @@ final class CertifyingChain extends ScriptedChain {
 
     /** Storage nodes do not look at the state, so it is empty. */
     Seal sealOf(BlockHeader block, int signers) {
+        return sealOf(block, block.timeMillis(), signers);
+    }
+
+    /** In the first epoch, only the executors vouch for a seal's time. */
+    Seal sealOf(BlockHeader block, long claimedMillis, int signers) {
         var state = new StateSummary(1, Hash.ZERO, Hash.ZERO);
-        var attestation = new Attestation(block.height(), block.digest(), block.timeMillis(), state.root(), Hash.ZERO);
+        var attestation = new Attestation(block.height(), block.digest(), claimedMillis, state.root(), Hash.ZERO);
         Vote vote = Vote.toFinalize(block.view(), block.digest());
         return new Seal(
                 attestation,

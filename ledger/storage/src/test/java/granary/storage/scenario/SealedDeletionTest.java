@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A finalization alone deletes nothing, since it may be of the losing branch of a fork. */
 class SealedDeletionTest {
@@ -70,13 +72,14 @@ class SealedDeletionTest {
         assertThat(holder.monitor().blames()).isNotEmpty();
     }
 
-    @Test
-    void aSealAtTheMomentOfTheExpiryDeletesNothing() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_600_000})
+    void aSealAtTheMomentOfTheExpiryDeletesNothing(long postdatedMillis) {
         HandCut later = HandCut.of(layer, 0);
         later.certify(layer.honest());
         layer.chain.setRunning(false);
         BlockHeader atExpiry = layer.chain.append(later.header().expiryMillis(), AvailabilityCertificate.EMPTY);
-        answerWith(() -> layer.chain.sealOf(atExpiry, 2));
+        answerWith(() -> layer.chain.sealOf(atExpiry, atExpiry.timeMillis() + postdatedMillis, 2));
         layer.chain.setRunning(true);
 
         assertThat(keepsThePiece()).isFalse();
