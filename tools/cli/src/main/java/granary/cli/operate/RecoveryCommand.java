@@ -1,5 +1,6 @@
 package granary.cli.operate;
 
+import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommonOptions;
@@ -228,16 +229,27 @@ public final class RecoveryCommand extends BaseCommand {
                             common,
                             flaw.orElse("it lacks signatures. Still to sign: " + String.join(", ", draft.unsigned())));
                 }
-                return take(
-                        draft,
-                        ledger,
-                        new RecoverySteps(ledger.operator(), Instant.now().plus(timeout), common::progress));
+                check(draft);
+                try {
+                    return take(
+                            draft,
+                            ledger,
+                            new RecoverySteps(ledger.operator(), Instant.now().plus(timeout), common::progress));
+                } catch (SetupException e) {
+                    throw new UnfinishedException(
+                            e.getMessage() + ". The nodes may have taken this step. Put that right, and repeat it",
+                            Map.of(),
+                            "");
+                }
             } catch (TimeoutException e) {
                 String why = String.valueOf(e.getMessage());
                 common.print(Map.of("error", why), "This step is not done: " + why + ". It is safe to repeat.");
                 return ExitCode.UNKNOWN;
             }
         }
+
+        /** Throws for a mistake. Only one that is found here can say that nothing was sent. */
+        abstract void check(RecoveryDraft draft);
 
         abstract int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException;
     }
@@ -268,21 +280,28 @@ public final class RecoveryCommand extends BaseCommand {
                 description = "Do not ask these executors, because the members' receipts show that they lie.")
         List<String> without = new ArrayList<>();
 
+        private Set<NodeId> ignored() {
+            return without.stream().map(NodeId::parse).collect(Collectors.toSet());
+        }
+
         @Override
-        int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException {
+        void check(RecoveryDraft draft) {
             if (draft.plan() != null) {
                 throw new SetupException("that is a plan already. Give it to: granary recovery enact");
             }
             requireNew(out);
-            Set<NodeId> ignored = without.stream().map(NodeId::parse).collect(Collectors.toSet());
-            if (!draft.epoch().execution().nodes().containsAll(ignored)) {
+            if (!draft.epoch().execution().nodes().containsAll(ignored())) {
                 throw new SetupException("--without takes only executors of this epoch");
             }
+        }
+
+        @Override
+        int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException {
             if (!draft.charter().addresses().isEmpty()) {
                 var _ = draft.charter().submitThrough(ledger.operator(), ANSWER_TIME);
                 common.progress("The newcomers' owners can now run 'node join', and start them.");
             }
-            return steps.stop(draft, force, ignored)
+            return steps.stop(draft, force, ignored())
                     .map(plan -> passOn(common, draft.with(plan), out))
                     .orElseGet(() -> refused(common, "epoch " + draft.epoch().number() + " has ended already"));
         }
@@ -293,10 +312,14 @@ public final class RecoveryCommand extends BaseCommand {
             description = "Any member: give the executors the signed plan, and wait for the new epoch.")
     static final class Enact extends Online {
         @Override
-        int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException {
+        void check(RecoveryDraft draft) {
             if (draft.plan() == null) {
                 throw new SetupException("that is a stop, and has no plan yet. Give it to: granary recovery stop");
             }
+        }
+
+        @Override
+        int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException {
             Optional<String> refusal = steps.enact(draft);
             if (refusal.isPresent()) {
                 common.print(Map.of("error", refusal.get()), "No new epoch has begun: " + refusal.get() + ".");
