@@ -66,6 +66,7 @@ final class ChunkFetcher {
     private final Requester requester;
     private final Map<Long, Sent> sent = new LinkedHashMap<>();
     private List<NodeId> peers;
+    private int maxParts;
     private long nextRequest;
     private long progressMillis;
     private int nextTurn;
@@ -74,6 +75,7 @@ final class ChunkFetcher {
     ChunkFetcher(NodeIdentity identity, Host host) {
         this.host = host;
         peers = identity.others(Layer.EXECUTION);
+        maxParts = Chunk.maxParts(identity.epoch());
         requester = new Requester(host, POLICY, peers.size());
         // Ids start at random, so that an answer to an earlier incarnation's request is not taken for a false answer.
         nextRequest = host.random().nextLong();
@@ -82,6 +84,7 @@ final class ChunkFetcher {
     /** Whatever is still wanted is asked of the new epoch's executors. */
     void enter(NodeIdentity next) {
         peers = next.others(Layer.EXECUTION);
+        maxParts = Chunk.maxParts(next.epoch());
         requester.enterEpoch(peers.size());
     }
 
@@ -164,7 +167,7 @@ final class ChunkFetcher {
         OpenRequest open = request.job.open;
         if (answer instanceof Chunk chunk && chunk.parts() > 0) {
             request.parts.put(chunk.part(), chunk.bytes());
-            if (request.parts.size() < chunk.parts()) {
+            if (request.parts.size() < Math.min(chunk.parts(), maxParts)) {
                 open.progressed(sender);
                 boundUnfinishedAnswers(sender);
                 return;

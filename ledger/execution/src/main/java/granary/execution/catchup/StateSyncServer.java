@@ -48,8 +48,6 @@ public final class StateSyncServer {
     private static final int MOST_WAITING_BLOCKS = 2;
     /** For how long it is then served more slowly. */
     private static final long BEHIND_MILLIS = 250;
-    /** The largest answer. */
-    private static final int MAX_ANSWER_BYTES = (Chunk.MAX_PARTS - 1) * Chunk.MAX_PART_BYTES;
 
     /** The pin for this node's own checkpoint file is held under a name that no requester can have. */
     private static final Peer OWN_PIN = NodeId.ordering(0);
@@ -179,8 +177,10 @@ public final class StateSyncServer {
                                 .each(reader.blocks().records(first, last))
                                 .toArray()
                         : null;
-            case ChunkQuery.Results(long first, long last) ->
-                holds(first, last) ? reader -> results(reader.blocks(), first, last) : null;
+            case ChunkQuery.Results(long first, long last) -> {
+                int mostBytes = (Chunk.maxParts(host.membership().epoch()) - 1) * Chunk.MAX_PART_BYTES;
+                yield holds(first, last) ? reader -> results(reader.blocks(), first, last, mostBytes) : null;
+            }
         };
     }
 
@@ -210,10 +210,10 @@ public final class StateSyncServer {
     }
 
     /** Any one block's results fit in an answer. A requester that asks for more than fit gets none. */
-    private static byte[] results(StoredBlocks blocks, long first, long last) {
+    private static byte[] results(StoredBlocks blocks, long first, long last, int mostBytes) {
         List<BlockRecord> records = blocks.records(first, last);
         long bytes = records.stream().mapToLong(BlockRecord::results).sum() * Result.BYTES;
-        if (bytes > MAX_ANSWER_BYTES) {
+        if (bytes > mostBytes) {
             return new byte[0];
         }
         var out = ByteBuffer.allocate((int) bytes);

@@ -82,17 +82,23 @@ final class ChainWithStorage extends ScriptedChain {
         return certificate(certified, world.genesis().storage().quorum());
     }
 
-    /** The first so many storage nodes each acknowledge all the batches at once. */
+    /** The first so many storage nodes each acknowledge all the batches, with as few signatures as they can. */
     AvailabilityCertificate certificate(List<SignedHeader> certified, int signers) {
         if (certified.isEmpty()) {
             return AvailabilityCertificate.EMPTY;
         }
-        Signable held = Acknowledgement.held(
-                certified.stream().map(signed -> signed.header().id()).toList());
-        var group = new AvailabilityCertificate.Group(
-                IntStream.range(0, certified.size()).boxed().toList(),
-                world.keys().signedBy(Layer.STORAGE, signers, held));
-        return new AvailabilityCertificate(certified, List.of(), List.of(group));
+        var groups = new ArrayList<AvailabilityCertificate.Group>();
+        for (int first = 0; first < certified.size(); first += Acknowledgement.MAX_BATCHES) {
+            List<Integer> names = IntStream.range(first, certified.size())
+                    .limit(Acknowledgement.MAX_BATCHES)
+                    .boxed()
+                    .toList();
+            Signable held = Acknowledgement.held(names.stream()
+                    .map(name -> certified.get(name).header().id())
+                    .toList());
+            groups.add(new AvailabilityCertificate.Group(names, world.keys().signedBy(Layer.STORAGE, signers, held)));
+        }
+        return new AvailabilityCertificate(certified, List.of(), groups);
     }
 
     /** Each storage node sends the executors those of its pieces that are plain, as honest ones do once a tick. */

@@ -1,11 +1,15 @@
 package granary.protocol.message;
 
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signed;
 import granary.protocol.state.Attestation;
+import granary.protocol.state.Result;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,15 +41,31 @@ public sealed interface ExecutionMessage extends Message {
 
     /** One of the parts of an answer, in the layout that {@link ChunkQuery} gives. No parts means "I do not hold that". */
     record Chunk(long request, int part, int parts, Bytes bytes) implements ChunkAnswer {
-        public static final int MAX_PARTS = 129;
         public static final int MAX_PART_BYTES = 64 << 10;
         /** The first of several parts fits in TCP's first window, so that the wait for it shows a queue and nothing else. */
         public static final int FIRST_PART_BYTES = 4 << 10;
+
+        /** No charter allows an answer with more parts. */
+        public static final int MAX_PARTS = maxPartsAt(Capacity.MAX_PER_SECOND);
 
         public Chunk {
             MalformedException.require(
                     parts <= MAX_PARTS && part >= 0 && (part < parts || (part == 0 && parts == 0)), "no such part");
             MalformedException.require(bytes.length() <= MAX_PART_BYTES, "a part has at most 64 KiB");
+        }
+
+        /** Returns the most parts of an answer about that epoch or an earlier one. */
+        public static int maxParts(Epoch epoch) {
+            return epoch.history().stream()
+                    .mapToInt(each -> maxPartsAt(each.capacity().perSecond()))
+                    .max()
+                    .orElseThrow();
+        }
+
+        /** An answer may have 8 MiB, or else a full block's results and 1 MiB of those of its neighbours. */
+        private static int maxPartsAt(int perSecond) {
+            int ofResults = Capacity.scaled(Block.STANDARD_WEIGHT, perSecond) * Result.BYTES + (1 << 20);
+            return 1 + Math.ceilDiv(Math.max(8 << 20, ofResults), MAX_PART_BYTES);
         }
 
         /** An empty answer is a refusal. */
