@@ -6,10 +6,13 @@ import granary.protocol.genesis.ClientId;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -28,7 +31,7 @@ import java.util.TreeSet;
  *   <li>{@code open} or {@code unsearched} to both {@code displaced} and {@code due}, when its window has closed and
  *       another body used its id.
  *   <li>It leaves {@code due}, {@code absent} or {@code displaced} when the answer is sent, and any set when the
- *       connection ends.
+ *       connection ends or the member needs its place.
  * </ul>
  */
 final class ConnectionWatches {
@@ -36,7 +39,7 @@ final class ConnectionWatches {
     final ClientId client;
 
     /** These transactions have not run, and their windows are still open. */
-    final Set<OpenWatches.Watch> open = new LinkedHashSet<>();
+    final SequencedSet<OpenWatches.Watch> open = new LinkedHashSet<>();
 
     /** These ids are older than the id window, so they must be looked up on disk. */
     final NavigableSet<TransactionKey> unsearched = new TreeSet<>(TransactionKey.BY_CLOSING);
@@ -62,6 +65,17 @@ final class ConnectionWatches {
 
     int size() {
         return open.size() + unsearched.size() + absent.size() + displaced.size() + due.size();
+    }
+
+    /** Drops the oldest watch of the largest set. */
+    void dropOldest(OpenWatches allOpen) {
+        NavigableSet<?> largest =
+                Collections.max(List.of(unsearched, absent, displaced, due), Comparator.comparingInt(Set::size));
+        if (open.size() > largest.size()) {
+            allOpen.leave(open.removeFirst(), this);
+        } else {
+            largest.removeFirst();
+        }
     }
 
     /** Records the outcome of a watch whose window has closed, or whose body has run. */

@@ -68,11 +68,14 @@ final class OpenWatches {
 
     /** Ends all the watches of a connection. */
     void remove(ConnectionWatches watcher) {
-        for (Watch watch : watcher.open) {
-            watch.watchers.remove(watcher);
-            if (watch.watchers.isEmpty()) {
-                removeAll(watch.key);
-            }
+        watcher.open.forEach(watch -> leave(watch, watcher));
+    }
+
+    /** The connection waits for that transaction no more. */
+    void leave(Watch watch, ConnectionWatches watcher) {
+        watch.watchers.remove(watcher);
+        if (watch.watchers.isEmpty()) {
+            removeAll(watch.key);
         }
     }
 

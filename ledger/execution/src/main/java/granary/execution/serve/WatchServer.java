@@ -12,9 +12,9 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.verify.Fault;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -57,8 +57,8 @@ final class WatchServer {
     }
 
     void watch(ClientId client, List<TransactionKey> keys) {
-        if (!quota.admits(client.member(), keys.size()) || !rate.allows(client)) {
-            refuse(client, keys.size());
+        if (!rate.allows(client)) {
+            host.monitor().count("requests_refused", 1);
             return;
         }
         rate.charge(client, keys.size());
@@ -73,14 +73,24 @@ final class WatchServer {
             }
         }
         serve(watcher, owesSeal);
+        if (!quota.admits(client.member(), 0)) {
+            dropOldest(client.member(), 2 * keys.size());
+        }
     }
 
-    /** A member's honest processes may together exceed its limits. Only a connection that does so alone has misbehaved. */
-    private void refuse(ClientId client, int keys) {
+    /**
+     * New watches take the places of the member's oldest. An honest client asks again for what it still wants, but cannot withdraw the
+     * watches of callers that gave up, so a full quota is no fault.
+     */
+    private void dropOldest(int member, int most) {
         host.monitor().count("requests_refused", 1);
-        ConnectionWatches watcher = watchers.get(client);
-        if (watcher != null && watcher.size() + keys > watchesPerMember) {
-            host.monitor().blame(client, Fault.OVER_QUOTA);
+        ConnectionWatches fullest = watchers.values().stream()
+                .filter(watcher -> watcher.client.member() == member)
+                .max(Comparator.comparingInt(ConnectionWatches::size))
+                .orElseThrow();
+        for (int dropped = 0; dropped < most && fullest.size() > 0 && !quota.admits(member, 0); dropped++) {
+            fullest.dropOldest(open);
+            charge(fullest);
         }
     }
 
@@ -162,6 +172,10 @@ final class WatchServer {
             sendRecent(watcher, sealed, owesSeal);
             startLookup(watcher, sealed);
         }
+        charge(watcher);
+    }
+
+    private void charge(ConnectionWatches watcher) {
         quota.charge(watcher.client.member(), watcher.size() - watcher.charged);
         watcher.charged = watcher.size();
     }

@@ -15,9 +15,7 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.Receipt;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
-import granary.protocol.verify.Fault;
 import granary.testbed.sim.Observer;
-import granary.testbed.sim.SimMonitor;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
@@ -27,6 +25,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When an executor answers reads, and what it does about clients that ask too much or do not listen. */
 class ClientLimitsTest {
@@ -135,10 +135,42 @@ class ClientLimitsTest {
     @Test
     void memberOverItsQuotaLosesOnlyItsOwnWatches() {
         QueryClient greedy = layer.inquirer(1);
+        Transaction transfer = layer.transfer(1, 2, 500);
+        Transaction oldest = layer.transfer(1, 2, 600);
+        world.runUntil(() -> greedy.puppet.host().network().isConnected(executor.id()));
+        client.watch(executor, transfer);
+        greedy.watch(executor, oldest);
+        world.runFor(100);
+        fillQuotaOf(greedy);
+
+        layer.order(transfer, oldest);
+        world.runFor(1000);
+
+        assertThat(client.receipts()).extracting(Receipt::outcome).containsExactly(Outcome.SETTLED);
+        assertThat(greedy.receipts()).isEmpty();
+    }
+
+    /** Callers that give up in an outage leave as many watches behind, and their client cannot withdraw them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWithAFullQuotaStillLearnsOfItsNewTransactions(boolean onAnotherConnection) {
+        QueryClient asker = onAnotherConnection ? layer.inquirer(0) : client;
+        fillQuotaOf(client);
+        Transaction transfer = layer.transfer(1, 2, 500);
+        asker.watch(executor, transfer);
+        world.runFor(100);
+
+        layer.order(transfer);
+
+        world.runUntil(() -> !asker.receipts().isEmpty());
+        assertThat(executor.monitor().blames()).isEmpty();
+    }
+
+    private void fillQuotaOf(QueryClient member) {
         long farOffMillis = world.wallMillis() + 1_000_000;
-        for (int sent = 0; executor.monitor().blames().isEmpty(); sent += ClientMessage.MAX_ITEMS) {
+        for (int sent = 0; executor.monitor().metric("requests_refused") == 0; sent += ClientMessage.MAX_ITEMS) {
             assertThat(sent).as("watches taken without complaint").isLessThan(300_000);
-            greedy.puppet.send(
+            member.puppet.send(
                     executor.id(),
                     new ClientMessage.Watch(
                             Stream.generate(() -> new TransactionKey(1, layer.idAt(farOffMillis), Hash.ZERO))
@@ -146,14 +178,6 @@ class ClientLimitsTest {
                                     .toList()));
             world.runFor(10);
         }
-
-        Transaction transfer = layer.transfer(1, 2, 500);
-        layer.order(transfer);
-
-        assertThat(executor.monitor().blames())
-                .extracting(SimMonitor.Blame::fault)
-                .containsOnly(Fault.OVER_QUOTA);
-        assertThat(client.receiptFrom(executor, transfer).outcome()).isEqualTo(Outcome.SETTLED);
     }
 
     @Test
