@@ -69,6 +69,10 @@ public final class OpenRequest {
         return requester.knows(peer) && awaited.containsKey(requester.recordOf(peer));
     }
 
+    public boolean awaitsAny() {
+        return !awaited.isEmpty();
+    }
+
     /** A part of the peer's answer has come, so the request was not lost. That does not put off the timeout. */
     public void progressed(Peer peer) {
         PeerRecord source = requester.recordOf(peer);

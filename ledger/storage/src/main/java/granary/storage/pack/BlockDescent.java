@@ -31,6 +31,9 @@ public final class BlockDescent {
     /** The longest wait for old blocks before another node is asked. */
     private static final long MAX_TIMEOUT_MILLIS = 4000;
 
+    /** For how long a brief answer is held back while another node's may be on its way. */
+    private static final long BRIEF_WAIT_MILLIS = 16_000;
+
     /** A block that is known to be sealed, or to lie below one that is. */
     public record Anchor(long height, Hash digest) {
         public static Anchor parentOf(BlockHeader child) {
@@ -95,6 +98,8 @@ public final class BlockDescent {
         private final long lowestHeight;
         private final Consumer<List<Block>> done;
         private final OpenRequest open = requester.open(this);
+        private final long beganMillis = host.clock().steadyMillis();
+        private List<Block> longest = List.of();
 
         Fetch(Anchor anchor, long lowestHeight, Consumer<List<Block>> done) {
             this.anchor = anchor;
@@ -127,7 +132,18 @@ public final class BlockDescent {
             host.network().sendToAll(peers, new ChainMessage.AncestorsRequest(lowestHeight, anchor.height()));
         }
 
-        /** Nobody is blamed, since an honest node may be on the other side of a fork. A brief answer uses up only its own turn. */
+        @Override
+        public void timedOut() {
+            if (!longest.isEmpty()
+                    && (!open.awaitsAny() || host.clock().steadyMillis() - beganMillis >= BRIEF_WAIT_MILLIS)) {
+                finish();
+            }
+        }
+
+        /**
+         * Nobody is blamed, since an honest node may be on the other side of a fork. A brief answer uses up only its own turn.
+         * On a slow link it would otherwise overtake every full one.
+         */
         void judge(Peer sender, List<Block> offered) {
             var proven = new ArrayList<Block>();
             Hash wanted = anchor.digest();
@@ -138,14 +154,26 @@ public final class BlockDescent {
                 proven.add(block);
                 wanted = block.header().parent();
             }
-            if (proven.isEmpty()) {
+            if (proven.size() > longest.size()) {
+                longest = proven.reversed();
+            }
+            if (proven.isEmpty() || (isBrief(proven) && open.awaitsAny())) {
                 open.refused(sender);
                 return;
             }
             open.served(sender);
+            finish();
+        }
+
+        private boolean isBrief(List<Block> highestFirst) {
+            return highestFirst.getLast().height() > Math.max(1, lowestHeight)
+                    && highestFirst.stream().mapToLong(Block::bytes).sum() < FinalBlocks.MAX_SEGMENT_BYTES;
+        }
+
+        private void finish() {
             open.finish();
             fetch = null;
-            done.accept(proven.reversed());
+            done.accept(longest);
         }
     }
 }
