@@ -10,6 +10,7 @@ import granary.execution.supply.BatchChecker.Voided;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.dispersal.Suspension;
@@ -76,8 +77,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         earlyFetcher.enter(next);
     }
 
-    void onNotarized(List<CertifiedBatch> batches) {
-        earlyFetcher.onNotarized(batches);
+    void onNotarized(Block block) {
+        earlyFetcher.onNotarized(block);
     }
 
     @Override
@@ -128,7 +129,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         }
     }
 
-    private void giveUp(Hash batch) {
+    @Override
+    public void giveUp(Hash batch) {
         earlyFetcher.cancel(batch);
         var _ = checker.withdraw(batch);
     }

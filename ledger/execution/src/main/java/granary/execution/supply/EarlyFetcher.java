@@ -5,6 +5,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
+import granary.protocol.chain.Block;
 import granary.protocol.crypto.Hash;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.NodeId;
@@ -42,10 +43,12 @@ final class EarlyFetcher {
         boolean isBusy();
 
         void onFetched(Unordered batch);
+
+        void giveUp(Hash batch);
     }
 
-    /** The forwarder sent the header, and is null if a notarized block names the batch. */
-    private record Wanted(CertifiedBatch batch, @Nullable NodeId forwarder, long dueMillis) {}
+    /** The forwarder sent the header, and is null if a notarized block of that time names the batch. */
+    private record Wanted(CertifiedBatch batch, @Nullable NodeId forwarder, long dueMillis, long blockMillis) {}
 
     private record Open(Principal lane, long untilMillis) {}
 
@@ -81,15 +84,17 @@ final class EarlyFetcher {
     void onForwarded(NodeId holder, Hash batch, SignedHeader signed) {
         if (wanted.size() < MAX_WANTED / 2 && !wanted.containsKey(batch)) {
             long dueMillis = host.clock().steadyMillis() + timing().tickMillis() + 3 * timing().viewDeadlineMillis();
-            wanted.put(batch, new Wanted(new CertifiedBatch(signed, List.of()), holder, dueMillis));
+            wanted.put(batch, new Wanted(new CertifiedBatch(signed, List.of()), holder, dueMillis, 0));
             keepTicking();
         }
     }
 
-    void onNotarized(List<CertifiedBatch> batches) {
-        for (CertifiedBatch batch : batches) {
+    void onNotarized(Block block) {
+        for (CertifiedBatch batch : block.certificate().certified()) {
             if (wanted.size() < MAX_WANTED) {
-                wanted.put(batch.id(), new Wanted(batch, null, Long.MIN_VALUE));
+                wanted.put(
+                        batch.id(),
+                        new Wanted(batch, null, Long.MIN_VALUE, block.header().timeMillis()));
             }
         }
         step();
@@ -164,7 +169,7 @@ final class EarlyFetcher {
         SignedHeader signed = next.batch().signedHeader();
         NodeId forwarder = next.forwarder();
         BatchDelivery delivery = forwarder == null
-                ? budget.admitNotarized(batch, signed.header())
+                ? budget.admitNotarized(batch, signed.header(), next.blockMillis(), owner::giveUp)
                 : budget.admit(batch, signed.header());
         if (delivery == null) {
             return;

@@ -1,7 +1,6 @@
 package granary.execution.supply;
 
 import granary.protocol.certificate.AvailabilityCertificate;
-import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Vote;
@@ -13,7 +12,6 @@ import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verifier;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -28,12 +26,12 @@ final class NotarizedBlocks {
     private static final int KEPT_VIEWS = 16;
 
     private final Host host;
-    private final Consumer<List<CertifiedBatch>> notarized;
+    private final Consumer<Block> notarized;
     private final Map<NodeId, Integer> checks = new HashMap<>();
     private final NavigableSet<Long> takenViews = new TreeSet<>();
     private long passedView;
 
-    NotarizedBlocks(Host host, Consumer<List<CertifiedBatch>> notarized) {
+    NotarizedBlocks(Host host, Consumer<Block> notarized) {
         this.host = host;
         this.notarized = notarized;
     }
@@ -65,7 +63,7 @@ final class NotarizedBlocks {
                 if (takenViews.size() > KEPT_VIEWS) {
                     passedView = Math.max(passedView, takenViews.removeFirst());
                 }
-                notarized.accept(block.certificate().certified());
+                notarized.accept(block);
             }
         });
     }

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,8 @@ final class PrefetchBudget {
     /** The weight of notarized blocks' batches that may be fetched before they are final, besides the lanes' budgets. */
     private static final int NOTARIZED_WEIGHT = 4 * Block.STANDARD_WEIGHT;
 
-    private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis, boolean isNotarized) {}
+    /** @param blockMillis the time of the notarized block that names the batch, if it counts against their budget */
+    private record Admitted(BatchDelivery delivery, BatchHeader header, long untilMillis, OptionalLong blockMillis) {}
 
     private final Clock clock;
     private final long lifetimeMillis;
@@ -108,19 +111,30 @@ final class PrefetchBudget {
         }
         var delivery = new BatchDelivery(batch);
         laneWeights.merge(header.disperser(), header.weight(), Integer::sum);
-        admitted.put(batch, new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis, false));
+        admitted.put(
+                batch, new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis, OptionalLong.empty()));
         return delivery;
     }
 
-    /** Returns null if notarized blocks have too little of their budget left. */
+    /** Returns null if notarized blocks have too little of their budget left. Those that the chain has passed give way. */
     @Nullable
-    BatchDelivery admitNotarized(Hash batch, BatchHeader header) {
-        if (notarizedWeight + header.weight() > epoch.capacity().scaled(NOTARIZED_WEIGHT)) {
-            return null;
+    BatchDelivery admitNotarized(Hash batch, BatchHeader header, long blockMillis, Consumer<Hash> givenUp) {
+        while (notarizedWeight + header.weight() > epoch.capacity().scaled(NOTARIZED_WEIGHT)) {
+            Optional<Hash> abandoned = admitted.values().stream()
+                    .filter(each -> each.blockMillis.orElse(Long.MAX_VALUE) < ledgerMillis)
+                    .map(each -> each.delivery.batch)
+                    .findFirst();
+            if (abandoned.isEmpty()) {
+                return null;
+            }
+            release(abandoned.get());
+            givenUp.accept(abandoned.get());
         }
         var delivery = new BatchDelivery(batch);
         notarizedWeight += header.weight();
-        admitted.put(batch, new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis, true));
+        admitted.put(
+                batch,
+                new Admitted(delivery, header, clock.steadyMillis() + lifetimeMillis, OptionalLong.of(blockMillis)));
         return delivery;
     }
 
@@ -144,7 +158,7 @@ final class PrefetchBudget {
         if (released == null) {
             return null;
         }
-        if (released.isNotarized) {
+        if (released.blockMillis.isPresent()) {
             notarizedWeight -= released.header.weight();
         } else {
             laneWeights.merge(released.header.disperser(), -released.header.weight(), Integer::sum);

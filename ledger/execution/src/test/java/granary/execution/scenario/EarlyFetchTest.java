@@ -2,6 +2,7 @@ package granary.execution.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
@@ -19,7 +20,9 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +38,24 @@ class EarlyFetchTest {
     void aNotarizedBlocksBatchNeedsNoHolderOnceItIsFinal() {
         announce(world.genesis().ordering().quorum());
         assertThat(layer.executors()).allMatch(node -> node.monitor().metric("transactions_applied") == 0);
+
+        expectItToRunWithoutHolders();
+    }
+
+    @Test
+    void abandonedBlocksLeaveRoomForTheNextNotarizedOne() {
+        List<Transaction> heavy = Collections.nCopies(BatchHeader.MAX_WEIGHT, layer.transfer(1, 2, 1));
+        var coded = chain.encode(heavy);
+        for (int block = 0; block < 4; block++) {
+            List<SignedHeader> junk = IntStream.range(0, 16)
+                    .mapToObj(age -> chain.disperse(coded, world.wallMillis() - age))
+                    .toList();
+            announce(world.genesis().ordering().quorum(), junk);
+            world.runFor(300);
+        }
+        assertThat(layer.executor(0).monitor().metric("unordered_weight")).isEqualTo(4 * Block.STANDARD_WEIGHT);
+
+        announce(world.genesis().ordering().quorum());
 
         expectItToRunWithoutHolders();
     }
@@ -82,9 +103,13 @@ class EarlyFetchTest {
     }
 
     private void announce(int voters) {
+        announce(voters, List.of(batch));
+    }
+
+    private void announce(int voters, List<SignedHeader> batches) {
         BlockHeader tip = chain.tip();
-        Block block = Block.after(
-                tip, tip.view() + 10, tip.timeMillis() + 1, chain.certificate(List.of(batch)), Reservations.FULL);
+        Block block =
+                Block.after(tip, tip.view() + 10, tip.timeMillis() + 1, chain.certificate(batches), Reservations.FULL);
         Vote vote = Vote.toNotarize(block.header().view(), block.digest());
         var notarization = new VoteCertificate(vote, world.keys().signedBy(Layer.ORDERING, voters, vote));
         chain.orderers().getFirst().sendToAll(world.genesis().execution().nodes(), new Notarized(block, notarization));
