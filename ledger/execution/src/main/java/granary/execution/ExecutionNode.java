@@ -266,7 +266,8 @@ public final class ExecutionNode implements NodeMachine {
     private Optional<String> lackOf(HeapRequirement needed) {
         return needed.isMetBy(heapBytes)
                 ? Optional.empty()
-                : Optional.of("it must be restarted with " + needed.inWords());
+                : Optional.of("it must be restarted with %s, on a machine with at least %,d MiB"
+                        .formatted(needed.inWords(), needed.machineMebibytes()));
     }
 
     /** Its predecessors will leave, so it must have the whole chain, every result and the key logs, as well as the state. */

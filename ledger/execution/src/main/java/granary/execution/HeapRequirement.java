@@ -229,6 +229,11 @@ public record HeapRequirement(
         return Math.ceilDiv(((executors - 1) * (accounts + holds) + PINNED_RUN_BYTES) * 5 / 4, 1 << 20);
     }
 
+    /** A heap gets at most three quarters of its machine's memory. */
+    public long machineMebibytes() {
+        return Math.ceilDiv(mebibytes() * 4, 3);
+    }
+
     public boolean isMetBy(long heapBytes) {
         return heapBytes >> 20 >= mebibytes();
     }

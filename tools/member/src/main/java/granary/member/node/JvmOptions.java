@@ -1,6 +1,7 @@
 package granary.member.node;
 
 import com.sun.management.OperatingSystemMXBean;
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Layer;
 import granary.protocol.membership.Directory;
 import granary.runtime.NativeLibraries;
@@ -71,17 +72,26 @@ public final class JvmOptions {
 
     private final List<String> nativeFlags;
     private final Path compilerDirectives;
+    private final long machineMib;
 
-    private JvmOptions(List<String> nativeFlags, Path compilerDirectives) {
+    private JvmOptions(List<String> nativeFlags, Path compilerDirectives, long machineMib) {
+        this.machineMib = machineMib;
         this.nativeFlags = nativeFlags;
         this.compilerDirectives = compilerDirectives;
     }
 
     /** Puts the files that the options name in the folder. If they are there already, it may be read-only. */
     public static JvmOptions preparedIn(Path folder) throws IOException {
+        return preparedIn(
+                folder,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20);
+    }
+
+    /** Does the same for a machine or container with this much memory. */
+    public static JvmOptions preparedIn(Path folder, long machineMib) throws IOException {
         Path directives = Files.createDirectories(folder).resolve("compiler.json");
         writeCompilerDirectives(directives);
-        return new JvmOptions(NativeLibraries.unpack(folder), directives);
+        return new JvmOptions(NativeLibraries.unpack(folder), directives, machineMib);
     }
 
     public List<String> onSharedMachine(Layer layer, Directory directory) {
@@ -107,13 +117,26 @@ public final class JvmOptions {
                 .toList();
     }
 
-    /** The quotas of orderers and storage nodes grow with the capacity. A pending amendment's counts too. */
-    private static String scaledSize(int standardMib, Directory directory) {
+    /**
+     * The quotas of orderers and storage nodes grow with the capacity, and a pending amendment's counts too. Their heaps grow likewise
+     * from these standard sizes, up to three quarters of the machine.
+     */
+    private List<String> serialHeap(
+            Directory directory, int youngMib, int firstMib, int mostMib, String... otherFlags) {
         int next = directory
                 .amendment()
-                .map(pending -> pending.terms().capacity().scaled(standardMib))
+                .map(pending -> pending.terms().capacity().perSecond())
                 .orElse(0);
-        return Math.max(next, directory.epoch().capacity().scaled(standardMib)) + "m";
+        int wanted = Math.max(next, directory.epoch().capacity().perSecond());
+        int perSecond = Math.clamp(machineMib * 3 / 4 * Capacity.STANDARD_PER_SECOND / mostMib, 0, wanted);
+        var flags = new ArrayList<>(List.of(
+                "-XX:+UseSerialGC",
+                "-Xms" + Capacity.scaled(firstMib, perSecond) + "m",
+                "-Xmn" + Capacity.scaled(youngMib, perSecond) + "m",
+                "-Xmx" + Capacity.scaled(mostMib, perSecond) + "m",
+                "-XX:MaxDirectMemorySize=256m"));
+        flags.addAll(List.of(otherFlags));
+        return flags;
     }
 
     /** The file is replaced atomically, because another node may be reading it as it starts. */
@@ -127,39 +150,30 @@ public final class JvmOptions {
         }
     }
 
-    private static List<String> sharedMemoryFlags(Layer layer, Directory directory) {
+    private List<String> sharedMemoryFlags(Layer layer, Directory directory) {
         return switch (layer) {
             case ORDERING, STORAGE ->
-                List.of(
-                        "-XX:+UseSerialGC",
-                        "-Xms" + scaledSize(72, directory),
-                        "-Xmn" + scaledSize(32, directory),
-                        "-XX:SurvivorRatio=4",
+                serialHeap(
+                        directory,
+                        32,
+                        72,
                         // These cover what Byzantine peers can make a node hold: see journal/all-bounds.md.
-                        "-Xmx" + scaledSize(layer == Layer.ORDERING ? 512 : 384, directory),
+                        layer == Layer.ORDERING ? 512 : 384,
+                        "-XX:SurvivorRatio=4",
                         // Trimming gives back the memory that the compilers used during warm-up.
-                        "-XX:TrimNativeHeapInterval=15000",
-                        "-XX:MaxDirectMemorySize=256m");
+                        "-XX:TrimNativeHeapInterval=15000");
             case EXECUTION -> executorMemory(directory).onSharedMachine();
         };
     }
 
-    private static List<String> ownMemoryFlags(Layer layer, Directory directory) {
+    private List<String> ownMemoryFlags(Layer layer, Directory directory) {
         return switch (layer) {
-            case ORDERING, STORAGE ->
-                List.of(
-                        "-XX:+UseSerialGC",
-                        "-Xms" + scaledSize(256, directory),
-                        "-Xmn" + scaledSize(96, directory),
-                        "-Xmx" + scaledSize(1024, directory),
-                        "-XX:MaxDirectMemorySize=256m");
+            case ORDERING, STORAGE -> serialHeap(directory, 96, 256, 1024);
             case EXECUTION -> executorMemory(directory).onOwnMachine();
         };
     }
 
-    private static ExecutorMemory executorMemory(Directory directory) {
-        long machineMib =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    private ExecutorMemory executorMemory(Directory directory) {
         return new ExecutorMemory(directory, machineMib, Runtime.getRuntime().availableProcessors());
     }
 

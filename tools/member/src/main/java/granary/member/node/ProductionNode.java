@@ -135,7 +135,7 @@ public final class ProductionNode {
         if (!needed.isMetBy(heapBytes)) {
             throw new SetupException(("an executor of this network needs %s, and this one has %,d MiB. Give its machine"
                             + " at least %,d MiB of memory, and do not lower -Xmx")
-                    .formatted(needed.inWords(), heapBytes >> 20, Math.ceilDiv(needed.mebibytes() * 4, 3)));
+                    .formatted(needed.inWords(), heapBytes >> 20, needed.machineMebibytes()));
         }
     }
 }

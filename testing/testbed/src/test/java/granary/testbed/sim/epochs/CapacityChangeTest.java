@@ -4,12 +4,16 @@ import static granary.testbed.sim.epochs.Boundaries.replayFromGenesis;
 import static granary.testbed.sim.epochs.Boundaries.running;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.client.answer.Answer;
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.register.LeafRange;
 import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.TransactionBody;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimNode;
@@ -18,6 +22,7 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +46,35 @@ class CapacityChangeTest {
 
         assertThat(workload.tally()).containsKey(Outcome.REGISTER_FULL.toString());
         replayFromGenesis(ledger);
+    }
+
+    @Test
+    void aLimitMayFallFarBelowTheEndedHolds() {
+        var holds = new Operation[TransactionBody.MAX_OPERATIONS];
+        for (int placed = 0; placed < 9000; placed += holds.length) {
+            Arrays.fill(holds, new Operation.PlaceHold(0, 1, 1, 1, 1, world.wallMillis() + 1000));
+            assertThat(ledger.save(ledger.signed(
+                            0,
+                            List.of(world.keys().accountSigner(0), world.keys().memberSigner(0)),
+                            holds)))
+                    .isInstanceOf(Answer.Settled.class);
+        }
+        world.runFor(3000);
+        assertThat(recordsOnPage(1)).isEqualTo(1 << LeafRange.MAX_LEVEL);
+
+        new SimAmendment(world)
+                .change(terms -> terms.withCapacity(terms.capacity().withLimits(new RecordLimits(100, 1))))
+                .enact();
+        ledger.execution().getFirst().restart();
+        ledger.execution().getLast().wipe();
+        ledger.awaitReady();
+
+        assertThat(recordsOnPage(0)).isLessThan(100);
+        replayFromGenesis(ledger);
+    }
+
+    private int recordsOnPage(int page) {
+        return ledger.read(ledger.clientOf(0), LeafRange.page(page)).records().size();
     }
 
     /** B970. */
@@ -71,6 +105,8 @@ class CapacityChangeTest {
         assertThat(world.reaches(higher::isEnacted, 5000)).isFalse();
         assertThat(ledger.execution())
                 .allMatch(node -> node.membership().obstacle().contains(needed.inWords()));
+        assertThat(ledger.execution().getFirst().membership().obstacle())
+                .endsWith("on a machine with at least %,d MiB".formatted(Math.ceilDiv(4 * needed.mebibytes(), 3)));
         restartExecutorsWith(needed.mebibytes());
         world.runUntil(higher::isEnacted);
 
