@@ -15,7 +15,10 @@ import granary.protocol.port.Workers;
 import granary.runtime.disk.DiskFailedException;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -46,6 +49,9 @@ final class Incarnation implements Executor, Clock, Workers {
     private final AtomicBoolean draining = new AtomicBoolean();
     private final AtomicBoolean over = new AtomicBoolean();
 
+    /** The loop outlives the machine, so it holds only the timers' keys. An event may refer to a whole ledger. */
+    private final Map<Object, Runnable> timedEvents = new ConcurrentHashMap<>();
+
     /** The first failure ends the incarnation, and is the only one reported, on whichever thread met it. */
     Incarnation(EventLoop loop, WorkerPools pools, Consumer<Throwable> failed) {
         this.loop = loop;
@@ -67,10 +73,12 @@ final class Incarnation implements Executor, Clock, Workers {
 
     void end() {
         over.set(true);
+        timedEvents.clear();
     }
 
     void fail(Throwable cause) {
         if (over.compareAndSet(false, true)) {
+            timedEvents.clear();
             failed.accept(cause);
         }
     }
@@ -126,8 +134,19 @@ final class Incarnation implements Executor, Clock, Workers {
 
     @Override
     public Timer after(long delayMillis, Runnable event) {
-        var timer = loop.schedule(() -> attempt(event), delayMillis, TimeUnit.MILLISECONDS);
-        return () -> timer.cancel(false);
+        var key = new Object();
+        timedEvents.put(key, event);
+        if (isOver()) {
+            timedEvents.clear();
+        }
+        var timer = loop.schedule(
+                () -> Optional.ofNullable(timedEvents.remove(key)).ifPresent(this::attempt),
+                delayMillis,
+                TimeUnit.MILLISECONDS);
+        return () -> {
+            timedEvents.remove(key);
+            timer.cancel(false);
+        };
     }
 
     @Override
