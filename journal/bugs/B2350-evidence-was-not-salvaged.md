@@ -17,4 +17,4 @@ Folders that were salvaged before this fix are not read again.
 
 ## Test
 
-`LostDatabaseTest.evidenceOutlivesADamagedDatabaseAndFalseEvidenceDoesNot`, which failed before.
+`LostDatabaseTest.evidenceOutlivesADamagedDatabaseAndFalseEvidenceDoesNot`, which failed before. On real processes, an executor kept its proof of a false root through a salvage.
