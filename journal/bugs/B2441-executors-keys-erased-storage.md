@@ -23,4 +23,4 @@ With the keys of a quorum of an ended epoch's orderers as well, the same harm sh
 
 ## Tests
 
-`ExecutorsAloneTest`, and the postdated case of `SealedDeletionTest.aSealAtTheMomentOfTheExpiryDeletesNothing`. Both failed before the fix. The jump's use of the block's time has no test of its own.
+`ExecutorsAloneTest`, and the postdated case of `SealedDeletionTest.aSealAtTheMomentOfTheExpiryDeletesNothing`. Both failed before the fix. Both cases on real processes were run again, and lost nothing. The jump's use of the block's time has no test of its own.

@@ -115,11 +115,11 @@ abstract class Paying {
     }
 
     @Test
-    void aFileThatMayBeCutInsideItsLastNumberPaysNothing() throws IOException {
-        Files.writeString(granary.dir().resolve("cut.csv"), "asset,amount,from,to\nUNIT@0,5,146,147");
+    void aFileWithNoLineEndAfterItsLastNumberIsPaid() throws IOException {
+        Files.writeString(granary.dir().resolve("unended.csv"), "asset,amount,from,to\nUNIT@0,5,146,147");
 
-        granary.run("pay ~/cut.csv").wasStoppedInDoubt("line 2", "line end");
-        assertThat(gains(147)).containsExactly(0L);
+        granary.run("pay ~/unended.csv").done();
+        assertThat(gains(147)).containsExactly(5L);
     }
 
     @Test

@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /** Parses a CSV file of payments to its end, and notes every row that is wrong. */
@@ -28,15 +27,9 @@ final class PaymentCsv {
     /** Returns the rows that are sound. {@code scales} throws a {@link TradeException} for an asset that is unknown. */
     static List<PaymentRow> read(Path file, ToIntFunction<AssetId> scales, FileProblems problems) {
         var rows = new ArrayList<PaymentRow>();
-        Optional<String> unended = TABLE.read(file, problems, cells -> row(cells, scales), (_, row) -> rows.add(row));
+        TABLE.read(file, problems, cells -> row(cells, scales), (_, row) -> rows.add(row));
         if (rows.isEmpty() && problems.isEmpty()) {
             problems.add(0, "the file has no payments");
-        }
-        if (problems.isEmpty()
-                && unended.filter(List.of("from", "to", "amount")::contains).isPresent()) {
-            problems.add(
-                    rows.getLast().line(),
-                    "the file has no line end after its last number, so it may have been cut. If it is whole, add one");
         }
         return List.copyOf(rows);
     }
