@@ -51,7 +51,11 @@ final class PaymentPlan {
 
     sealed interface Step {}
 
-    record Pay(CreditTransfer asked, Payable payable, Optional<Route> route, List<PaymentKey> guards) implements Step {}
+    record Pay(CreditTransfer asked, Payable payable, Optional<Route> route, List<PaymentKey> guards) implements Step {
+        boolean needsOwner() {
+            return route.flatMap(Route::gateway).isPresent();
+        }
+    }
 
     record Write(FileRecord record, Fingerprint fingerprint, List<PaymentKey> guards) implements Step {
         Write(FileRecord record) {
@@ -152,6 +156,8 @@ final class PaymentPlan {
     List<Transaction> sign(Attempt attempt, BiConsumer<Integer, Leave> left) {
         BiConsumer<Integer, Leave> leave = left.andThen((index, _) -> attempt.leave(index));
         Predicate<TransactionBody> lot = router.newLot();
+        // What needs no route's owner is a lot of its own, so that one who is slow or away cannot hold it up.
+        boolean asksOwners = steps.stream().noneMatch(step -> step instanceof Pay pay && !pay.needsOwner());
         var transfers = new ArrayList<Unsigned>();
         var notes = new ArrayList<TransactionBody>();
         for (int place = 0; place < steps.size(); place++) {
@@ -163,7 +169,7 @@ final class PaymentPlan {
                 case Wait _ -> attempt.defer(index);
                 case Pay pay -> {
                     TransactionBody body = body(pay, attempt, index);
-                    if (lot.test(body)) {
+                    if ((asksOwners || !pay.needsOwner()) && lot.test(body)) {
                         transfers.add(new Unsigned(index, pay, body));
                     } else {
                         attempt.defer(index);

@@ -22,9 +22,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Signs what one request sends in each attempt: for each unused key its transaction, or the note that it has none. */
 final class AttemptSigner {
@@ -131,6 +133,11 @@ final class AttemptSigner {
             @Override
             public boolean tookRoutes() {
                 return routes.tookAny(attempt.view());
+            }
+
+            @Override
+            public boolean tookAllOf(Supplier<Set<Route>> all) {
+                return routes.tookAllOf(attempt.view(), all);
             }
 
             @Override

@@ -79,7 +79,7 @@ final class KeyedPayment {
         }
         KeyAnswer answer = found.<KeyAnswer>map(use -> new KeyAnswer.Used(use, Optional.empty()))
                 .orElseGet(() -> claimUnlessMistaken(key, view));
-        if (!(answer instanceof KeyAnswer.Used(KeyUse use, var _))) {
+        if (!(answer instanceof KeyAnswer.Used(KeyUse use, var own))) {
             return unknown((KeyAnswer.Unknown) answer);
         }
         Optional<BulkOpening> opening = BulkOpening.in(use);
@@ -88,6 +88,10 @@ final class KeyedPayment {
             return new RequestState.Single(KeyOutcome.of(answer));
         } else if (opening.get().old()) {
             return keys.stateOf(use, keys.log().view(call::timeLeft));
+        }
+        if (own.isEmpty()) {
+            // Another gateway's opening may have won, with routes that these transfers do not take.
+            unsent = List.of();
         }
         return new RequestState.Bulk(opening.get(), payItems(use, opening.get()));
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 
 /** A request's body, read as far as that needs no ledger. Its transactions are named by their places in it. */
 interface PaymentRequest {
@@ -19,6 +20,9 @@ interface PaymentRequest {
     /** A bulk that has begun, whose transfers each stand alone. */
     interface Begun {
         boolean tookRoutes();
+
+        /** Whether a bulk with too many routes for the two questions below took exactly these. */
+        boolean tookAllOf(Supplier<Set<Route>> routes);
 
         boolean mayHaveTakenAnother(Route route);
 

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -45,6 +46,9 @@ final class TransfersRequest implements PaymentRequest {
 
     /** The route of each routed transfer in the last attempt. */
     private final SortedMap<Integer, Route> routed = new TreeMap<>();
+
+    /** Whether, in the last attempt, the bulk may have begun with routes that this gateway does not have. */
+    private boolean mayLackRoutes;
 
     private TransfersRequest(SigningMeans means, ApiCall call, List<TransferOrder> orders, boolean bulk) {
         this.means = means;
@@ -96,11 +100,12 @@ final class TransfersRequest implements PaymentRequest {
         Map<Long, PayerReader.Payer> known =
                 means.payers().of(open.stream().map(TransferOrder::from).toList(), call);
         PaymentRouter router = means.router(call);
-        boolean tookRoutes = begun.filter(Begun::tookRoutes).isPresent();
+        mayLackRoutes = begun.filter(rest -> rest.tookRoutes() && !rest.tookAllOf(() -> routesOfAll(router)))
+                .isPresent();
         Map<Long, AssetId> payeeAssets = means.scales()
                 .assetsOf(
                         open.stream()
-                                .filter(order -> tookRoutes
+                                .filter(order -> mayLackRoutes
                                         || router.hasRoutesFrom(
                                                 payer(known, order.from()).asset()))
                                 .map(TransferOrder::to)
@@ -117,7 +122,7 @@ final class TransfersRequest implements PaymentRequest {
             AssetId wanted = payeeAssets.getOrDefault(order.to(), payer.asset());
             router.between(payer.asset(), wanted).ifPresent(taken -> routed.put(place, taken));
             Optional<Route> route = router.find(Route.paymentIn(direct), payer.asset(), wanted);
-            if (route.isEmpty() && tookRoutes && begun.orElseThrow().tookRoute(payer.asset(), wanted)) {
+            if (route.isEmpty() && mayLackRoutes && begun.orElseThrow().tookRoute(payer.asset(), wanted)) {
                 throw TradeException.lacking(
                         TradeException.Reason.NO_ROUTE,
                         "this gateway has no route from " + payer.asset() + " to " + wanted);
@@ -153,6 +158,24 @@ final class TransfersRequest implements PaymentRequest {
                             && order.labels().areThoseOf(body)
                             && isPayment(body, order, means.scales().scaleOf(asset, call.timeLeft()));
                 });
+    }
+
+    /** Returns the routes that this gateway has for the whole request, its paid transfers included. */
+    private Set<Route> routesOfAll(PaymentRouter router) {
+        Map<Long, AssetId> assets = means.scales()
+                .assetsOf(
+                        orders.stream()
+                                .flatMap(order -> Stream.of(order.from(), order.to()))
+                                .distinct()
+                                .toList(),
+                        call::timeLeft);
+        return orders.stream()
+                .flatMap(order -> {
+                    AssetId from = assets.get(order.from());
+                    AssetId to = assets.get(order.to());
+                    return from == null || to == null ? Stream.empty() : router.between(from, to).stream();
+                })
+                .collect(Collectors.toSet());
     }
 
     /**
@@ -241,6 +264,7 @@ final class TransfersRequest implements PaymentRequest {
         boolean local = problem.is(Problem.MISSING_SIGNER)
                 || (mistake instanceof TradeException trade && trade.isLocal())
                 || (route != null
+                        && mayLackRoutes
                         && isRoutes(problem)
                         && begun.filter(rest -> rest.mayHaveTakenAnother(route)).isPresent());
         if (begun.isPresent() && local) {

@@ -7,6 +7,8 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.transaction.AssetId;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -22,7 +24,7 @@ public record BulkRoutes(RequestNames names, PaymentKey bulk) {
             return List.of();
         }
         Stream<String> each = 2 * routes.size() > Claim.MAX_KEYS - 2
-                ? Stream.of(TOO_MANY)
+                ? Stream.of(TOO_MANY, nameOf(routes))
                 : routes.stream().flatMap(route -> Stream.of(nameOf(route.from(), route.to()), nameOf(route)));
         return Stream.concat(Stream.of(SOME), each)
                 .map(name -> names.route(bulk, name))
@@ -31,6 +33,11 @@ public record BulkRoutes(RequestNames names, PaymentKey bulk) {
 
     public boolean tookAny(KeyView view) {
         return has(view, SOME);
+    }
+
+    /** Whether the bulk took more routes than its opening could name one by one, and they were exactly these. */
+    public boolean tookAllOf(KeyView view, Supplier<Set<Route>> routes) {
+        return has(view, TOO_MANY) && has(view, nameOf(routes.get()));
     }
 
     public boolean mayHaveTaken(KeyView view, AssetId from, AssetId to) {
@@ -48,6 +55,10 @@ public record BulkRoutes(RequestNames names, PaymentKey bulk) {
 
     private static String nameOf(AssetId from, AssetId to) {
         return from + " " + to;
+    }
+
+    private static String nameOf(Set<Route> routes) {
+        return routes.stream().map(BulkRoutes::nameOf).sorted().collect(Collectors.joining(", ", "all of ", ""));
     }
 
     private static String nameOf(Route route) {

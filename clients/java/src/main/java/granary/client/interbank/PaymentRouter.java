@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -166,7 +168,7 @@ public final class PaymentRouter {
         while (true) {
             int lacked = lackedByOwners.size();
             try {
-                return signGroups(
+                return signDoubtfulFirst(
                         lacked == 0
                                 ? bodies
                                 : bodies.stream()
@@ -189,6 +191,32 @@ public final class PaymentRouter {
                 .map(route -> through(
                         route, body, payers.stream().map(Signer::publicKey).toList()))
                 .orElse(body);
+    }
+
+    /**
+     * One owner's failure wastes what the others have signed, and they sign only so much that never runs. So the owner
+     * that failed last is asked first.
+     */
+    private List<Transaction> signDoubtfulFirst(
+            List<TransactionBody> bodies,
+            Function<TransactionBody, List<Signer>> payersOf,
+            Supplier<Duration> timeLeft) {
+        long[] failedNanos = bodies.stream()
+                .mapToLong(body -> routes.carrying(body)
+                        .flatMap(Route::gateway)
+                        .map(RouteGateway::failedNanos)
+                        .orElse(Long.MIN_VALUE))
+                .toArray();
+        List<Integer> places = IntStream.range(0, bodies.size())
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(place -> failedNanos[place])
+                        .reversed())
+                .toList();
+        Iterator<Transaction> next = signGroups(places.stream().map(bodies::get).toList(), payersOf, timeLeft)
+                .iterator();
+        var signed = new Transaction[bodies.size()];
+        places.forEach(place -> signed[place] = next.next());
+        return List.of(signed);
     }
 
     private List<Transaction> signGroups(

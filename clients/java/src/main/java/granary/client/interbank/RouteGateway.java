@@ -58,6 +58,7 @@ public final class RouteGateway {
     private final Optional<Path> authorityFile;
     private final Semaphore turn = new Semaphore(1, true);
     private @Nullable HttpClient http;
+    private volatile long failedNanos = Long.MIN_VALUE;
 
     /** @param authorityFile the CA certificates to trust, as PEM, in place of the system's */
     public RouteGateway(URI url, Path tokenFile, Optional<Path> authorityFile) {
@@ -81,6 +82,11 @@ public final class RouteGateway {
 
     Optional<Path> authorityFile() {
         return authorityFile;
+    }
+
+    /** Returns when this gateway was last asked and did not sign, by {@link System#nanoTime}. */
+    long failedNanos() {
+        return failedNanos;
     }
 
     /** Runs the step while no other thread runs one for this gateway. */
@@ -114,17 +120,23 @@ public final class RouteGateway {
 
             @Override
             public Signature sign(byte[] message) {
-                return signatureIn(ask(key, bodies, timeLeft.get(), keyLacked))
-                        .filter(signature -> Ed25519.SCHEME.verify(key, message, signature))
-                        .orElseThrow(() -> unavailable("its signature is false"));
+                Duration left = timeLeft.get();
+                if (!left.isPositive()) {
+                    throw unavailable("the time for all its signatures has run out");
+                }
+                try {
+                    return signatureIn(ask(key, bodies, left, keyLacked))
+                            .filter(signature -> Ed25519.SCHEME.verify(key, message, signature))
+                            .orElseThrow(() -> unavailable("its signature is false"));
+                } catch (SignerUnavailableException | TradeException e) {
+                    failedNanos = System.nanoTime();
+                    throw e;
+                }
             }
         };
     }
 
     private JsonNode ask(PublicKey key, List<TransactionBody> bodies, Duration timeLeft, Runnable keyLacked) {
-        if (!timeLeft.isPositive()) {
-            throw unavailable("the time for all its signatures has run out");
-        }
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("key", key.toString());
         ArrayNode encoded = json.putArray("bodies");
         bodies.forEach(body -> encoded.add(Base64.getEncoder().encodeToString(body.encode())));

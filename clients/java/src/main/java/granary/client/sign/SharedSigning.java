@@ -6,6 +6,7 @@ import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -19,7 +20,7 @@ public final class SharedSigning {
 
     /**
      * Signs the bodies, and returns the transactions in the order given. {@code signersOf} is shown the bodies that
-     * one signature is to cover, which are all of one {@code kindOf}.
+     * one signature is to cover, which are all of one {@code kindOf}. Groups are signed in the order of their first bodies.
      */
     public static List<Transaction> signGroups(
             Genesis genesis,
@@ -30,7 +31,9 @@ public final class SharedSigning {
         Map<List<Object>, List<Integer>> groups = IntStream.range(0, bodies.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
-                        index -> List.of(bodies.get(index).signers(), kindOf.apply(bodies.get(index)))));
+                        index -> List.of(bodies.get(index).signers(), kindOf.apply(bodies.get(index))),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
         groups.values().stream()
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
                 .forEach(places -> {
