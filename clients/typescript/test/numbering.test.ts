@@ -19,3 +19,10 @@ test('every member’s next number is its own', () => {
   assert.equal(numbering.nextAfter(4, BLOCK_OF_4), BLOCK_OF_4 + 1n);
   assert.equal(numbering.nextAfter(1, BLOCK_OF_4 - 3n), BLOCK_OF_4 + 2n ** 44n + 1n);
 });
+
+test("after a member's last number comes another of its own", () => {
+  const numbers = new AccountNumbering(4, 6);
+
+  assert.equal(numbers.openerOf(numbers.nextAfter(4, BLOCK_OF_4 + 2n ** 44n - 1n)), 4);
+  assert.equal(numbers.nextAfter(3, 2n ** 53n - 1n), 3n + 4n * 2n ** 43n);
+});

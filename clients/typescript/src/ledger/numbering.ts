@@ -1,5 +1,6 @@
 const FIRST_BLOCK = 2n ** 52n;
 const BLOCK = 2n ** 44n;
+const MIDDLE_SERIAL = BLOCK / 2n;
 
 /** Which account numbers each member may open. A later member has one block of them, and the founders take turns at the rest. */
 export class AccountNumbering {
@@ -12,11 +13,13 @@ export class AccountNumbering {
     return Number(this.#isInLaterBlock(account) ? (account - FIRST_BLOCK) / BLOCK : account % BigInt(this.founders));
   }
 
-  /** The member's lowest number above this one. */
+  /** The member's lowest number above this one. After its last, that is one from the middle of its numbers. */
   nextAfter(member: number, account: bigint): bigint {
     const [lowest, founders] = [account + 1n, BigInt(this.founders)];
+    if (member >= this.founders && lowest >= blockOf(member + 1)) return blockOf(member) + MIDDLE_SERIAL;
     if (member >= this.founders) return lowest > blockOf(member) ? lowest : blockOf(member);
     const next = lowest + ((BigInt(member) + founders - (lowest % founders)) % founders);
+    if (next >= 2n ** 53n) return BigInt(member) + MIDDLE_SERIAL * founders;
     return this.#isInLaterBlock(next) ? this.nextAfter(member, blockOf(this.members) - 1n) : next;
   }
 

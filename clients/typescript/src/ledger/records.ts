@@ -100,7 +100,13 @@ export function emptyBook(member: number): MemberBook {
   return { type: 'book', member, entries: 0, accounts: 0, holds: 0, highestAccount: -1n };
 }
 
-/** The lowest number above all its accounts so far that a member may open. */
+/** This leaves room for the numbers that gateways skip. */
+const SERIALS_APART = 2n ** 13n;
+
+/** The lowest number above all its accounts that a member may open. If there is none, their count picks a lower one. */
 export function nextAccount(genesis: Genesis, book: MemberBook): bigint {
-  return genesis.epoch.numbering.nextAfter(book.member, book.highestAccount);
+  const { numbering } = genesis.epoch;
+  const next = numbering.nextAfter(book.member, book.highestAccount);
+  if (next > book.highestAccount) return next;
+  return next + BigInt(book.accounts) * SERIALS_APART * (numbering.nextAfter(book.member, next) - next);
 }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,22 +56,46 @@ public final class KeyFolder {
 
     /** Returns the keys by name, including those that other processes have made meanwhile. */
     public synchronized SortedMap<String, StoredKey> all() {
-        if (Files.isDirectory(folder)) {
-            try (Stream<Path> files = Files.list(folder)) {
-                files.map(file -> file.getFileName().toString())
-                        .filter(name -> name.endsWith(SUFFIX))
-                        .map(name -> name.substring(0, name.length() - SUFFIX.length()))
-                        .filter(KeyFolder::isName)
-                        .forEach(name -> read.computeIfAbsent(name, _ -> KeyFiles.read(fileOf(name))));
-            } catch (IOException e) {
-                throw new SetupException("cannot read " + folder + ": " + e, e);
-            }
-        }
+        names().forEach(this::load);
         return new TreeMap<>(read);
     }
 
+    /** A file that cannot be read is an error only if no other has the key. */
     public synchronized Optional<Signer> find(PublicKey key) {
-        return among(read, key).or(() -> among(all(), key));
+        return among(read, key).or(() -> {
+            var failures = new ArrayList<SetupException>();
+            for (String name : names()) {
+                try {
+                    load(name);
+                } catch (SetupException e) {
+                    failures.add(e);
+                }
+            }
+            Optional<Signer> found = among(read, key);
+            if (found.isEmpty() && !failures.isEmpty()) {
+                throw failures.getFirst();
+            }
+            return found;
+        });
+    }
+
+    private void load(String name) {
+        read.computeIfAbsent(name, _ -> KeyFiles.read(fileOf(name)));
+    }
+
+    private List<String> names() {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.endsWith(SUFFIX))
+                    .map(name -> name.substring(0, name.length() - SUFFIX.length()))
+                    .filter(KeyFolder::isName)
+                    .toList();
+        } catch (IOException e) {
+            throw new SetupException("cannot read " + folder + ": " + e, e);
+        }
     }
 
     private static Optional<Signer> among(SortedMap<String, StoredKey> signers, PublicKey key) {

@@ -24,6 +24,10 @@ public record Credentials(
         PaymentSecret secret,
         Wallet wallet,
         RouteFile routes) {
+    public Credentials {
+        wallet = new ReadableKeys(wallet);
+    }
+
     Claimant claimant() {
         return new Claimant(genesis, member, clientKey, secret, KeyLog.REQUESTS);
     }

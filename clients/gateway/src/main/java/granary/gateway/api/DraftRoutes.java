@@ -25,6 +25,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.databind.node.ArrayNode;
@@ -46,17 +47,23 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
 
     private void draft(ApiCall call) throws InterruptedException {
         RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "signers"));
-        TransactionId id = fields.optionalText("opens")
+        Optional<TransactionId> chosen = fields.optionalText("opens")
                 .map(time ->
-                        Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time, Instant::toEpochMilli)))
-                .orElseGet(() -> TransactionId.at(System.currentTimeMillis(), new SecureRandom()));
-        if (id.closesMillis(services.genesis().timing()) < System.currentTimeMillis()) {
+                        Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time, Instant::toEpochMilli)));
+        services.reads().awaitOwnFloor(call::timeLeft);
+        ProofBundle whole = services.proofBundle(call);
+        var proofs = new ArrayList<RecordProof>();
+        ProofBundle proofBundle = visibleTo(call.grant(), whole, proofs);
+        List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
+        // The ledger's time decides when a window opens and closes, and the gateway's clock may be wrong.
+        long nowMillis = whole.proofOf(new RecordKey.OfBook(services.member()))
+                .seal()
+                .attestation()
+                .timeMillis();
+        TransactionId id = chosen.orElseGet(() -> TransactionId.at(nowMillis, new SecureRandom()));
+        if (id.closesMillis(services.genesis().timing()) < nowMillis) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }
-        services.reads().awaitOwnFloor(call::timeLeft);
-        var proofs = new ArrayList<RecordProof>();
-        ProofBundle proofBundle = visibleTo(call.grant(), services.proofBundle(call), proofs);
-        List<Operation> operations = OperationJson.read(fields.list("operations"), proofBundle);
         Draft draft = Draft.of(
                 id,
                 operations,

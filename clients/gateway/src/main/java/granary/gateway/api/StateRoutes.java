@@ -165,7 +165,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
                 .put("account_limit", limits.accounts())
                 .put("holds", book.holds())
                 .put("hold_limit", limits.holds())
-                .put("next_account", book.nextAccount(services.genesis()));
+                .put("next_account", book.nextAccount(services.epoch()));
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 

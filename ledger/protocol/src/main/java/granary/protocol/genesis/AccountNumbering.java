@@ -8,7 +8,11 @@ public record AccountNumbering(int founders, int members) {
     /** Below this, an account's member follows from its number and genesis alone. */
     public static final long FIRST_BLOCK = 1L << 52;
 
+    /** The commands and the gateway take no higher number. */
+    private static final long LAST_IN_JSON = (1L << 53) - 1;
+
     private static final int BLOCK_BITS = 44;
+    private static final long MIDDLE_SERIAL = 1L << (BLOCK_BITS - 1);
 
     /** The member that alone may open an account with this number. */
     public int openerOf(long account) {
@@ -27,12 +31,17 @@ public record AccountNumbering(int founders, int members) {
         return member < founders ? founders : 1;
     }
 
-    /** The member's lowest number above this one. */
+    /** The member's lowest number above this one. After its last, that is one from the middle of its numbers. */
     public long nextAfter(int member, long account) {
         if (member >= founders) {
-            return Math.max(account + 1, blockOf(member));
+            return account >= blockOf(member + 1) - 1
+                    ? numberOf(member, MIDDLE_SERIAL)
+                    : Math.max(account + 1, blockOf(member));
         }
         long next = account + 1 + Math.floorMod(member - account - 1, founders);
+        if (next < 0 || next > LAST_IN_JSON) {
+            return numberOf(member, MIDDLE_SERIAL);
+        }
         return isInLaterBlock(next) ? nextAfter(member, blockOf(members) - 1) : next;
     }
 

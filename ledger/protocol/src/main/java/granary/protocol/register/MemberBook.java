@@ -14,6 +14,9 @@ import granary.protocol.genesis.Epoch;
  */
 public record MemberBook(int member, long entries, int accounts, int holds, long highestAccount)
         implements RegisterRecord {
+    /** This leaves room for the numbers that gateways skip. */
+    private static final long SERIALS_APART = 1 << 13;
+
     public static MemberBook empty(int member) {
         return new MemberBook(member, 0, 0, 0, -1);
     }
@@ -22,9 +25,15 @@ public record MemberBook(int member, long entries, int accounts, int holds, long
         return new MemberBook(member, in.i64(), in.i32(), in.i32(), in.i64());
     }
 
-    /** The lowest number above all its accounts so far that this member may open. */
+    /**
+     * The lowest number above all its accounts so far that this member may open. If there is none, the count of its accounts
+     * picks a lower one.
+     */
     public long nextAccount(Epoch epoch) {
-        return epoch.numbering().nextAfter(member, highestAccount);
+        long next = epoch.numbering().nextAfter(member, highestAccount);
+        return next > highestAccount
+                ? next
+                : next + accounts * SERIALS_APART * epoch.numbering().stepOf(member);
     }
 
     public MemberBook withAccount(long number) {
