@@ -17,6 +17,7 @@ import granary.cli.terminal.ExitCode;
 import granary.client.interbank.Netting;
 import granary.client.interbank.RouteFile;
 import granary.client.keys.PaymentKeys;
+import granary.client.sign.Wallet;
 import granary.gateway.Credentials;
 import granary.gateway.Gateway;
 import granary.gateway.GatewayConfig;
@@ -26,6 +27,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
+import granary.protocol.crypto.Signer;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
@@ -45,6 +47,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
@@ -54,8 +57,10 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -343,6 +348,145 @@ class InterbankIT extends GatewayFixture {
         assertThat(initiate("declined", routed, domestic, tooLarge)).isEqualTo("PART ACSC ACSC RJCT ED05");
     }
 
+    /** B2371. */
+    @Test
+    void anOwnerThatIsAwayHoldsUpNoPaymentWithinTheBank() throws IOException {
+        south.offerRouteTo(north);
+        long neighbour = north.open(north.asset, "");
+        GatewayCaller caller = north.caller("pay --may sign");
+        String file = BankMessage.paying(
+                        code + "-away",
+                        north.customer,
+                        List.of(
+                                new BankMessage.Payment("A", south.customer, "1.00"),
+                                new BankMessage.Payment("B", neighbour, "2.00")))
+                .replace("USD", "XXX");
+        south.server.close();
+
+        caller.payFile("?wait=120", file).join().problem("signer-unavailable");
+        assertThat(balances(north.customer, neighbour)).containsExactly("998.00", "2.00");
+
+        Gateway back = south.serve(GatewayConfig.of(south.terminal.dir()).listeningAt(new HostAndPort("127.0.0.1", 0)));
+        north.addRoute(south.in, south.out, "http://127.0.0.1:" + back.port()).done();
+        assertThat(BankMessage.of(caller.payFile("?wait=120", file).join().text())
+                        .all("//TxSts"))
+                .containsExactly("ACSC", "ACSC");
+        assertThat(balances(north.customer, neighbour)).containsExactly("997.00", "2.00");
+    }
+
+    /** B2372. An opening has room for three routes. */
+    @Test
+    void aBegunBulkWithFourRoutesEndsWhatOneCannotCarry() throws IOException {
+        var payees = new ArrayList<Long>();
+        long in = north.open(north.asset, "");
+        long out = 0;
+        for (int issuer = 0; issuer < 4; issuer++) {
+            String money = code + "@" + issuer;
+            define(money, issuer);
+            out = north.funded(money, "", "2.00");
+            north.terminal.run("route add --in %d --out %d", in, out).done();
+            payees.add(south.open(money, ""));
+        }
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(5, place -> transfer(north.customer, place < 4 ? payees.get(place) : 7, "1.00"));
+        caller.signed(BULK, orders).ok();
+        openWithoutPaying(caller, code, orders);
+        caller.signed(TRANSFERS, transfer(north.customer, payees.getLast(), "1.00"))
+                .ok();
+
+        north.terminal
+                .run("route add --in %d --out %d", in, north.open(code + "@3", ""))
+                .done();
+        caller.signed(BULK, code, orders).join().problem("signer-unavailable");
+        north.terminal.run("route add --in %d --out %d", in, out).done();
+
+        assertThat(caller.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
+                .containsExactly("settled", "settled", "settled", "refused:no-route", "refused:wrong-asset");
+    }
+
+    /** B2373. The sibling opens the bulk while the replica, which has no routes, is looking for the payer's key. */
+    @Test
+    void aReplicaThatLosesTheOpeningKeepsToTheWinnersRoutes() throws IOException {
+        south.offerRouteTo(north);
+        GatewayCaller sibling = north.caller("pay --may sign");
+        String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
+        sibling.signed(BULK, orders).ok();
+        Terminal folder = Terminal.ofMember(dir.resolve("replica"), network, north.member);
+        GatewayConfig config = GatewayConfig.of(folder.dir()).listeningAt(new HostAndPort("127.0.0.1", 0));
+        var overtaken = new AtomicBoolean();
+
+        try (LedgerAccess ledger = LedgerAccess.open(north.terminal.dir())) {
+            var wallet = new Wallet() {
+                @Override
+                public Optional<Signer> signer(long account, PublicKey key) {
+                    if (!overtaken.getAndSet(true)) {
+                        openWithoutPaying(sibling, code, orders);
+                    }
+                    return ledger.wallet().signer(account, key);
+                }
+
+                @Override
+                public Optional<Signer> memberKey(int member) {
+                    return ledger.wallet().memberKey(member);
+                }
+            };
+            var credentials = new Credentials(
+                    ledger.genesis(),
+                    ledger.genesisFile(),
+                    north.member,
+                    ledger.clientKey(north.member),
+                    ledger.paymentSecret(north.member),
+                    wallet,
+                    new RouteFile(folder.dir()));
+            try (var replica = Gateway.start(config, credentials);
+                    var caller = new GatewayCaller("http://127.0.0.1:" + replica.port(), config.tokenFile())) {
+                caller.signed(BULK + "?wait=120", code, orders).join().problem("signer-unavailable");
+            }
+        }
+
+        assertThat(sibling.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
+                .containsExactly("settled", "settled");
+    }
+
+    /** B2377. Each of the two owners is away in turn, so the test does not depend on which is asked first. */
+    @Test
+    void repeatsOfABulkWhoseOneOwnerIsAwayWasteNoOthersSignatures() throws IOException {
+        south.offerRouteTo(north);
+        String savings = code + "@42";
+        define(savings, 42);
+        List<Long> outs = List.of(south.out, south.funded(savings, " --owner route", "500.00"));
+        long saver = south.open(savings, "");
+        south.terminal
+                .run("route add --in %d --out %d", south.in, outs.getLast())
+                .done();
+        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route"));
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(2, place -> transfer(north.customer, place == 0 ? saver : south.customer, "1.00"));
+        var signatures = new AtomicInteger();
+        HttpServer healthy = delaying(south.url(), Duration.ZERO, signatures::incrementAndGet);
+        HttpServer away = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        away.start();
+        opened.addAll(List.of(() -> healthy.stop(0), () -> away.stop(0)));
+
+        for (long broken : outs) {
+            for (long out : outs) {
+                north.addRoute(
+                                south.in,
+                                out,
+                                "http://127.0.0.1:"
+                                        + (out == broken ? away : healthy)
+                                                .getAddress()
+                                                .getPort())
+                        .done();
+            }
+            signatures.set(0);
+            for (int repeat = 0; repeat < 3; repeat++) {
+                caller.signed(BULK, code, orders).join().problem("signer-unavailable");
+            }
+            assertThat(signatures).hasValueLessThanOrEqualTo(1);
+        }
+    }
+
     /** B2261. */
     @Test
     void routesThatAreAddedAtOnceAreAllKept() {
@@ -362,6 +506,42 @@ class InterbankIT extends GatewayFixture {
         }
 
         assertThat(new RouteFile(south.terminal.dir()).read().all()).hasSize(8);
+    }
+
+    /** B2374. */
+    @Test
+    void aKeyFileThatCannotBeReadCostsAGatewayOnlyThatKey() throws IOException {
+        GatewayCaller caller = north.caller("pay --may sign");
+        north.terminal.offline("key new later").done();
+        long later = north.funded(north.asset, " --owner later", "1.00");
+        for (char name = 'a'; name <= 'z'; name++) {
+            Path file = north.terminal.dir().resolve("keys/" + name + ".key");
+            Files.setPosixFilePermissions(
+                    Files.writeString(file, "07".repeat(32)), PosixFilePermissions.fromString("rw-r--r--"));
+        }
+
+        caller.signed("/v1/drafts", "{'operations': [%s]}".formatted(move(south.customer, south.out, "1", south.asset)))
+                .ok();
+        caller.signed(TRANSFERS, transfer(later, north.customer, "1.00")).ok();
+    }
+
+    /** B2375. */
+    @Test
+    void aMemberThatHasOpenedItsHighestNumberIsGivenALowerOne() {
+        String opening =
+                "{'type': 'open-account', %%s, 'asset': '%s', 'keys': ['%s']}".formatted(north.asset, north.key);
+        long highest = (1L << 53) - 1;
+        long member = highest % 45;
+        gateway.operate(opening.formatted("'account': " + highest)).ok();
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(gateway.operate(opening.formatted("'member': " + member))
+                                    .ok()
+                                    .at("/accounts/0")
+                                    .asLong()
+                            % 45)
+                    .isEqualTo(member);
+        }
     }
 
     /** B2262. */
@@ -653,8 +833,16 @@ class InterbankIT extends GatewayFixture {
                             .status())
                     .isEqualTo(200);
             // Each 128 payments need one of the owner's signatures, so the largest file would take 79 of them.
-            CompletableFuture<Reply> routed = exports.payFile("?wait=5", cents("routed", 5 * 128, south.customer));
+            String file = cents("routed", 5 * 128, south.customer);
+            CompletableFuture<Reply> routed = exports.payFile("?wait=5", file);
             CompletableFuture.anyOf(asked, routed).join();
+            // A slow ledger may take the whole wait to open the file. The owner is then asked by a repeat.
+            for (long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+                    !asked.isDone() && System.nanoTime() < endNanos; ) {
+                assertThat(routed.join().status()).isIn(202, 503);
+                routed = exports.payFile("?wait=5", file);
+                CompletableFuture.anyOf(asked, routed).join();
+            }
             assertThat(asked)
                     .as("asked before the answer %s", routed.getNow(null))
                     .isDone();
