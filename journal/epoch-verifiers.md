@@ -36,6 +36,6 @@ The floor that callers see rises only behind that gate. Otherwise a forged heigh
 ## What remains open
 
 - Within 30 s of an epoch's end, its executors' keys can still fool a client that no honest node has reached.
-- The TypeScript client hears only its gateway. In epoch 0 it cannot tell a forged time, so a gateway with five retired founding keys can fool one that was given no handover.
+- The TypeScript client hears only its gateway, which can hide a handover. [B2370](bugs/B2370-retired-executors-fooled-typescript.md) says what that allows.
 - A draft keeps the proofs with which it was made, so that its signatures outlive a boundary. Retired keys could forge those, and so misdescribe an account. A signer who knows that the epoch has ended is warned.
 - The console's explorer checks an old block against its own epoch's orderers only. With 21 of their keys, a present liar can show it another block of that epoch.

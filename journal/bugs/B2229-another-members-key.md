@@ -1,32 +1,33 @@
-# B2229: without `member`, TypeScript's `keyOutcome` can be shown another member's key
+# B2229: without `member`, TypeScript's `keyOutcome` could be shown another member's key
 
-**Open, and fixed in part.** It is what the fix of [B2030](B2030-typescript-believed-any-receipt-for-a-key.md) left, and was noted during that work, by a model.
+**Fixed.** It is what the fix of [B2030](B2030-typescript-believed-any-receipt-for-a-key.md) left, and was noted during that work, by a model.
 
 ## How it showed
 
-A client had been given no `member`, and had made no transfer. On real processes, with a lying `fetch`:
-
-1. Member 3 vouched that January's rent, which member 44 had paid, was its own key `february`. The client said `settled`, with the very transaction that its caller expected.
-2. Member 3 vouched for a true payment of its own under the same key. The client said `settled`, with `member: 3` and a stranger's transaction.
+A client had been given no `member`, and had made no transfer. On real processes, with a lying `fetch`, member 3 vouched that a true payment was its own key of the same name. The client said `settled`.
 
 ## Cause
 
-Each member has keys of its own, and such a client does not know whose are meant. It took a settled outcome from any member.
+Each member has keys of its own, and such a client does not know whose are meant. The bytes are exactly those that a customer of member 3 gets from an honest gateway, so no check can tell the two apart.
 
 ## Fix
 
-One rule now serves `transfer` and `keyOutcome`. Without `member`, the voucher must be from the member that the transaction names: in its claim, or for release 0.2.0 by its origin. That ends the first case.
+An outcome counts only from the member that the caller gave, or that the caller's own payer named in the claim which it signed. `keyOutcome` has no payer, so it is `unknown` until the client knows its member. The cause says that the key may have paid. It does not repeat the gateway's word, and never has the status 404 of an unused key.
 
-## Why the second stays
-
-Its bytes are exactly those that a customer of member 3 gets from an honest gateway. So no check can refuse the one and accept the other, unless the caller says who it is.
+`transfer` had a similar gap. For a payment with no claim it believed the account's manager, since release 0.2 wrote no claims. It now does so only on a ledger that 0.2 founded, so that those keys keep their answers.
 
 | Option | Why not |
 |---|---|
-| Demand `member` | Every program that calls `keyOutcome` after a restart, as the manual of 0.3.0 says, would get `unknown` for ever |
-| Write the member into new tokens | Those in use, and the operator's, have none. It was not built |
+| Demand `member` in the constructor, or throw | It breaks programs that only pay, or that ask after a `transfer`. An exception is easily read as "not paid", while `unknown` leads to a repeat of `transfer`, which answers |
+| Write the member into new tokens | Those in use have none, and an older sibling would refuse the new form |
 | Ask the gateway | That is the party that lies |
 
-## Tests
+## Cost
 
-In `test/network/keys.test.ts`, the equal payment under another key has the first case, and failed without the fix. The second is expected to fail.
+A program that calls `keyOutcome` before any `transfer` needs the option `member`.
+
+Without that option, `transfer` still trusts a member that the payer has trusted: one whose gateway once signed an equal payment with the payer's key, or on a ledger of 0.2 the account's manager.
+
+## Test
+
+"another member's own payment is not taken for a key's", in `test/network/keys.test.ts`, was the expected failure.

@@ -7,4 +7,4 @@ A later amendment left the seals of epoch 0 without a header, so that old receip
 could then date a seal at will. A client that starts from genesis would have believed it, if the liar answered before an honest node sent the handover.
 
 An answer now waits for [a sign that the epoch goes on](../epoch-verifiers.md#the-live-client). `ChangeOfEpochTest` has the case.
-The TypeScript client hears only its gateway, and is still open to this until it has been given the first handover.
+The same hole in the TypeScript client is [B2370](B2370-retired-executors-fooled-typescript.md).

@@ -25,6 +25,7 @@ import {
   NOW_MILLIS,
   receiptOf,
   receiptReply,
+  tipReply,
   transfer,
 } from './sample-ledger.ts';
 import { GENESIS, historyVector } from './vectors.ts';
@@ -38,6 +39,8 @@ const BRIEFLY = { timeoutMillis: 100 };
 function clientOf(replies: Scripted[], floor?: FloorStore) {
   const requests: { url: string; body: unknown }[] = [];
   const gateway: typeof fetch = async (url, init) => {
+    const tip = tipReply(url);
+    if (tip) return tip;
     const scripted = replies[Math.min(requests.length, replies.length - 1)];
     requests.push({ url: String(url), body: init?.body });
     const reply = await scripted;

@@ -4,8 +4,9 @@ import { encode } from '../src/codec/layout.ts';
 import { hashOf, ZERO_HASH } from '../src/crypto/hash.ts';
 import { MerkleTree } from '../src/crypto/merkle.ts';
 import { Signatures } from '../src/crypto/quorum.ts';
+import { Finalization } from '../src/gateway/orderers-time.ts';
 import { newTransactionId, type Outcome, sign, type Transaction } from '../src/index.ts';
-import { Vote } from '../src/ledger/handover.ts';
+import { BlockHeader, Vote } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
 import type { RecordKey, RegisterRecord } from '../src/ledger/records.ts';
 import { Receipt, Result } from '../src/proof/receipt.ts';
@@ -36,6 +37,20 @@ export function sealOf(height: number, roots: Partial<Seal['state']>, timeMillis
   const executors = signedBy('execution', [0, 2], GENESIS.bytesToSign('attestation', Attestation, attestation));
   const orderers = signedBy('ordering', [0, 1, 3], GENESIS.bytesToSign('vote', Vote, vote));
   return { attestation, executors, vote, orderers, state };
+}
+
+/** What a gateway says at `/v1/tip`. The orderers have finalized whatever time is asked for, until their epoch's end. */
+export function tipReply(url: unknown, endMillis = Number.POSITIVE_INFINITY): Response | undefined {
+  const { pathname, searchParams } = new URL(String(url));
+  if (pathname !== '/v1/tip') return undefined;
+  const timeMillis = Math.min(Number(searchParams.get('since')), endMillis);
+  const header = { view: 9n, height: 9, parentView: 8n, parent: BLOCK, timeMillis, payload: BLOCK };
+  const vote = { choice: 'finalize', view: 9n, block: hashOf('blockHeader', BlockHeader, header) } as const;
+  const orderers = signedBy('ordering', [0, 1, 3], GENESIS.bytesToSign('vote', Vote, vote));
+  return Response.json({
+    header: toBase64(encode(BlockHeader, header)),
+    finalization: toBase64(encode(Finalization, { vote, orderers })),
+  });
 }
 
 /** A register that holds these records, which come in rising order of key, and proves what is asked by any slot. */

@@ -24,6 +24,7 @@ import {
 } from '../src/index.ts';
 import { RecordKey } from '../src/ledger/records.ts';
 import { Receipt } from '../src/proof/receipt.ts';
+import { tipReply } from './sample-ledger.ts';
 import { GENESIS, rowsOf } from './vectors.ts';
 
 const UNPROVEN = 'unproven';
@@ -66,7 +67,7 @@ async function live({ question, subject, proof, displacement }: Row): Promise<st
   const client = new GranaryClient({
     genesis: GENESIS,
     gateway: 'http://gateway.test',
-    fetch: async () => Response.json(reply),
+    fetch: async (url) => tipReply(url) ?? Response.json(reply),
     now: () => GENESIS.createdMillis,
   });
   switch (question) {

@@ -20,6 +20,7 @@ import { Floor, type FloorStore } from './floor.ts';
 import { askAcrossEpochs } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
 import { isWorthRetrying, Link, pause, proofIn, type Question, type Reply } from './link.ts';
+import { MAX_SEAL_AGE_MILLIS, OrderersTime } from './orderers-time.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
@@ -27,8 +28,6 @@ const USUAL_TIMEOUT_MILLIS = 30_000;
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
 const MAX_PAYERS_KEPT = 100_000;
 const QUIET_FEED_PAUSE_MILLIS = 100;
-/** Wide enough for a clock that is somewhat off. What the reader has seen saved is guarded by the floor instead. */
-const MAX_SEAL_AGE_MILLIS = 30_000;
 
 export interface ClientOptions {
   readonly genesis: Genesis;
@@ -69,6 +68,7 @@ export class GranaryClient {
   readonly #link: Link;
   readonly #floor: Floor;
   readonly #now: () => number;
+  readonly #orderersTime: OrderersTime;
   readonly #payers = new Map<bigint, Payer>();
   #member: number | undefined;
 
@@ -77,6 +77,7 @@ export class GranaryClient {
     this.#link = new Link(options.gateway, options.fetch, options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
+    this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
   }
 
@@ -125,27 +126,25 @@ export class GranaryClient {
         headers: { 'Idempotency-Key': JSON.stringify(key) },
         body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
         believe: (reply) =>
-          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order, managerOf: async () => manager }),
+          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, manager } }),
       };
     });
     if ('transaction' in answer) this.#member ??= answer.transaction.body.claim?.member;
     return answer;
   }
 
-  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  /**
+   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
+   * A used key is `unknown` too, with no such status, until the client knows its `member`.
+   */
   keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
-    return this.#keyed(options, async (signal) => ({
+    return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key)
         ? `/v1/keys?key=${key}&voucher=true`
         : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) =>
-        keyedAnswerIn(this.genesis, reply, {
-          key,
-          member: this.#member,
-          managerOf: async (origin) => (await this.#payer(origin, { ...options, signal })).manager,
-        }),
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member }),
     }));
   }
 
@@ -220,7 +219,7 @@ export class GranaryClient {
     options?: CallOptions,
   ): Promise<{ value: PaymentFile; proof: Uint8Array }> {
     const floor = await this.#floor.height();
-    const believe = (reply: Reply) => {
+    const believe = async (reply: Reply, deadline: AbortSignal) => {
       const hex = (reply.proof as Reply | undefined)?.payment;
       if (typeof hex !== 'string') return undefined;
       const proof = fromHex(hex);
@@ -229,6 +228,8 @@ export class GranaryClient {
       holds(value.entries.some(isAsked), 'wrong-subject', 'the receipt is of another entry');
       requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
       requireAtFloor(value.height, floor);
+      const times = [...sealsOfPayment(proof).map((seal) => seal.attestation), ...value.entries];
+      await this.#orderersTime.require(Math.max(...times.map(({ timeMillis }) => timeMillis)), deadline);
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
@@ -246,13 +247,19 @@ export class GranaryClient {
   #askOutcome<T extends Answer | KeyedAnswer>(question: Question<T>, signal: AbortSignal): Promise<T> {
     const believe = async (reply: Reply) => {
       const { epoch, timing } = this.genesis;
-      const answer: T | undefined = await question.believe(reply);
+      const answer: T | undefined = await question.believe(reply, signal);
       if (answer?.status === 'expired' && epoch.number > 0) {
         // Executors can vouch for an expiry only if their epoch outlasted the window. A fresh seal shows that it did.
         const { timeMillis } = await this.book(0, { signal });
         requirePresent(this.genesis.epoch !== epoch);
         if (timeMillis <= windowOf(answer.key.id, timing).closesMillis)
           throw new NoAnswerError("the id's window is still open");
+      }
+      if (answer?.status === 'expired') {
+        await this.#orderersTime.require(windowOf(answer.key.id, timing).closesMillis, signal);
+      } else if (answer && 'receipt' in answer) {
+        const { opensMillis } = windowOf(answer.key.id, timing);
+        await this.#orderersTime.require(Math.max(opensMillis, answer.receipt.seal.attestation.timeMillis), signal);
       }
       const isOld =
         answer && 'receipt' in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
@@ -306,13 +313,14 @@ export class GranaryClient {
     maxBytes?: number,
   ) {
     const floor = await this.#floor.height();
-    const believe = (reply: Reply) => {
+    const believe = async (reply: Reply, deadline: AbortSignal) => {
       const read = verify(reply);
       if (read === undefined) return undefined;
       requirePresent(read.historic);
       requireAtFloor(read.height, floor);
       // No lie: the ledger may be standing still, or our clock may be wrong.
       if (read.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError('its proof is over 30 s old');
+      await this.#orderersTime.require(read.timeMillis, deadline);
       return read;
     };
     const atFloor = `${path}${path.includes('?') ? '&' : '?'}floor=${floor}`;

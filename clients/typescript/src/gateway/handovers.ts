@@ -16,12 +16,12 @@ export function askAcrossEpochs<T>(
   const believe = async (reply: Reply) => {
     genesis.epoch.requireKnownVersion();
     try {
-      return await question.believe(reply);
+      return await question.believe(reply, deadline);
     } catch (error) {
       if (!(error instanceof ProofError && (error.fault === 'unknown-epoch' || hasAbsence(reply)))) throw error;
       await fetchHandovers(link, genesis, deadline);
       genesis.epoch.requireKnownVersion();
-      return question.believe(reply);
+      return question.believe(reply, deadline);
     }
   };
   return link.ask({ ...question, believe }, deadline);

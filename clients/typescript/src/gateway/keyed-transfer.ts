@@ -1,7 +1,6 @@
 import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
-import { originOfMember } from '../ledger/operation.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { usesId } from '../proof/receipt.ts';
 import { answerIn, type ProvenAnswer } from './answer.ts';
@@ -28,16 +27,12 @@ export interface KeyedQuestion {
   readonly key: string;
   /** The gateway's member, if that is known. */
   readonly member: number | undefined;
-  readonly order?: TransferOrder;
-  managerOf(account: bigint): Promise<number>;
+  /** What was ordered, and the member that manages the paying account. */
+  readonly order?: TransferOrder & { readonly manager: number };
 }
 
 /** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
-export async function keyedAnswerIn(
-  genesis: Genesis,
-  reply: Reply,
-  asked: KeyedQuestion,
-): Promise<KeyedAnswer | undefined> {
+export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
   const result = (reply.result ?? reply) as Reply;
   const bytes = proofIn(result, 'transaction');
   if (bytes === undefined) return answerWithoutTransaction(genesis, result, asked);
@@ -48,22 +43,18 @@ export async function keyedAnswerIn(
   const isOrdered = asked.order === undefined || pays(transaction, asked.order);
   holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = asked.member === undefined && (await memberNamedBy(transaction, answer, asked)) === member;
-  requirePayersMember(member, asked, answer.status, isPayers);
+  const isPayers = memberNamedBy(genesis, transaction, answer, asked) === member;
+  requirePayersMember(member, asked, isPayers);
   return { ...answer, transaction, member };
 }
 
-/** The member whose key a transaction used, if the ledger shows that its payer signed it. */
-async function memberNamedBy({ body }: Transaction, answer: ProvenAnswer, { order, managerOf }: KeyedQuestion) {
-  const payerSigned =
-    order === undefined
-      ? answer.status === 'settled'
-      : body.origin === order.from &&
-        (answer.status === 'settled' || (answer.status === 'refused' && usesId(answer.outcome)));
-  if (!payerSigned) return undefined;
-  // A payment of release 0.2 has no claim.
-  const asMember = body.origin - originOfMember(0);
-  return body.claim?.member ?? (asMember >= 0n ? Number(asMember) : managerOf(body.origin));
+/** The member whose key a transaction used, if the ledger shows that the caller's own payer signed it. */
+function memberNamedBy(genesis: Genesis, { body }: Transaction, answer: ProvenAnswer, { order }: KeyedQuestion) {
+  if (order === undefined || body.origin !== order.from || answer.status === 'expired') return undefined;
+  if (answer.status === 'refused' && !usesId(answer.outcome)) return undefined;
+  if (body.claim) return body.claim.member;
+  // Only release 0.2 paid a key without a claim.
+  return genesis.predatesPaymentKeys ? order.manager : undefined;
 }
 
 function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
@@ -71,17 +62,18 @@ function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQ
   if (result.voucher === undefined) return undefined;
   if (result.body_hash !== undefined) throw unprovable("it no longer has the key's transaction");
   const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked, 'cancelled', false);
+  requirePayersMember(member, asked, false);
   return { status: 'cancelled', member };
 }
 
-/** Any member's customer can use up a key of the same name there, so no unpaid outcome is taken from an unknown member. */
-function requirePayersMember(member: number, asked: KeyedQuestion, status: string, isNamedByPayer: boolean): void {
+/** Any member's customer can use up a key of the same name there, so no outcome is taken from an unknown member. */
+function requirePayersMember(member: number, asked: KeyedQuestion, isNamedByPayer: boolean): void {
   if (asked.member !== undefined) {
     holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
   } else if (!isNamedByPayer) {
+    // What the gateway says is left out, or the caller might act on it.
     throw unprovable(
-      `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`,
+      'the key may have paid, but this client does not know whose keys it means. Give it the option "member"',
     );
   }
 }

@@ -25,7 +25,7 @@ export interface Question<T> {
    * Finds the proof in a reply and verifies it. It returns undefined if there is none, throws a verdict if it is false,
    * and throws NoAnswerError if it is true but will not do.
    */
-  believe(reply: Reply): T | undefined | Promise<T | undefined>;
+  believe(reply: Reply, deadline: AbortSignal): T | undefined | Promise<T | undefined>;
 }
 
 /** HTTP to one gateway. A query is answered only by a response that carries a proof. */
@@ -62,7 +62,7 @@ export class Link {
 
   async #askOnce<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
     const { status, reply } = await this.exchange(question, deadline);
-    const answer = await question.believe(reply);
+    const answer = await question.believe(reply, deadline);
     if (answer !== undefined) return answer;
     const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
     throw new NoAnswerError(

@@ -15,11 +15,11 @@ import {
   writeReceiptFile,
 } from '../../src/index.ts';
 import { openDemo } from '../../src/node.ts';
-import { knownBug } from '../known-bug.ts';
 import { DIR, fileWith, GENESIS_FILE, gateway, genesis, granary, PATIENTLY } from './network.ts';
 
 const token = await readFile(join(DIR, 'gateway/token'), 'utf8');
 const newPayer = (send = fetch) => new GranaryClient({ genesis, gateway, token, fetch: send });
+const newReader = (send = fetch) => new GranaryClient({ genesis, gateway, token, fetch: send, member: 44 });
 
 test('a key pays once from any number of clients, and its receipt is the one that Java checks', async () => {
   const order = { from: 611n, to: 612n, amount: 75n, reference: 'Invoice 9' };
@@ -28,7 +28,7 @@ test('a key pays once from any number of clients, and its receipt is the one tha
   assert.ok('cause' in unused && unused.cause instanceof NoAnswerError && unused.cause.problem?.status === 404);
 
   const answers = await Promise.all([1, 2, 3].map(() => newPayer().transfer(key, order, PATIENTLY)));
-  const reader = newPayer();
+  const reader = newReader();
   const asked = await reader.keyOutcome(key, PATIENTLY);
 
   assert.ok(asked.status === 'settled');
@@ -103,7 +103,7 @@ test('an equal payment under another key is a lie, whichever other member vouche
   assert.ok(isLie(await told.keyOutcome('february', PATIENTLY)));
 });
 
-knownBug('B2229', /an unused key is settled/, "another member's own payment is not taken for a key's", async () => {
+test("another member's own payment is not taken for a key's", async () => {
   const demo = await openDemo(DIR);
   const operations = [{ type: 'transfer', from: 633n, to: 634n, amount: 1n }] as const;
   const own = await sign(genesis, { id: newTransactionId(), origin: 633n, operations }, demo.accountKey(633));
@@ -113,7 +113,14 @@ knownBug('B2229', /an unused key is settled/, "another member's own payment is n
   const signature = await demo.memberKey(3).sign(genesis.bytesToSign('keyVoucher', KeyVoucher, statement));
   const send = answering({ ...reply, transaction, voucher: { member: 3, epoch: 0, signature: toHex(signature) } });
 
-  assert.notEqual((await newPayer(send).keyOutcome('march', PATIENTLY)).status, 'settled', 'an unused key is settled');
+  const answer = await newPayer(send).keyOutcome('march', PATIENTLY);
+
+  assert.ok(answer.status === 'unknown' && answer.cause instanceof NoAnswerError, answer.status);
+  assert.match(answer.cause.message, /may have paid.*"member"/);
+  assert.notEqual(answer.cause.problem?.status, 404);
+  assert.ok(isLie(await newReader(send).keyOutcome('march', PATIENTLY)));
+  const order = { from: 633n, to: 634n, amount: 1n };
+  assert.equal((await newPayer(send).transfer('march', order, PATIENTLY)).status, 'unknown');
 });
 
 test('a cancelled key has a final answer, if the client knows whose keys it means', async () => {
@@ -131,7 +138,45 @@ test('a cancelled key has a final answer, if the client knows whose keys it mean
 
 test('a key that looks like a folder is found', async () => {
   for (const key of ['.', '..', 'a/../b', '../', ' spaced ']) {
-    assert.equal((await newPayer().transfer(key, { from: 619n, to: 620n, amount: 1n }, PATIENTLY)).status, 'settled');
-    assert.equal((await newPayer().keyOutcome(key, PATIENTLY)).status, 'settled', key);
+    const payer = newPayer();
+    assert.equal((await payer.transfer(key, { from: 619n, to: 620n, amount: 1n }, PATIENTLY)).status, 'settled');
+    assert.equal((await payer.keyOutcome(key, PATIENTLY)).status, 'settled', key);
   }
+});
+
+test('no spoiled repeat of a settled payment says that nothing was paid', async () => {
+  const order = { from: 635n, to: 636n, amount: 2n };
+  const paid = await newReader().transfer('spoiled', order, PATIENTLY);
+  assert.ok(paid.status === 'settled');
+  const narrow = await granary(
+    'gateway',
+    'token',
+    'create',
+    'spoiled',
+    '--may',
+    'sign',
+    '--accounts',
+    '9',
+    '--dir',
+    DIR,
+  );
+  const cut: typeof fetch = (url, init) => fetch(url, { ...init, body: init?.body && String(init.body).slice(0, -6) });
+  const fullDisk = { load: () => 0, raise: () => Promise.reject(new Error('the disk is full')) };
+  const clocks = [-2, 2].map((days) => ({ now: () => Date.now() + days * 86_400_000 }));
+  const briefly = { timeoutMillis: 3000 };
+
+  await Promise.all(
+    [{ token: narrow }, { token: 'mistyped' }, { member: 3 }, { fetch: cut }, { floor: fullDisk }, ...clocks].map(
+      async (spoiled) => {
+        const client = new GranaryClient({ genesis, gateway, token, member: 44, ...spoiled });
+        const repeats = [
+          client.transfer('spoiled', order, briefly),
+          client.keyOutcome('spoiled', briefly),
+          client.submit(paid.transaction, briefly),
+        ];
+        for (const { status } of await Promise.all(repeats)) assert.match(status, /^(settled|unknown)$/);
+      },
+    ),
+  );
+  assert.equal((await newReader().account(636n, PATIENTLY)).value?.balance, 1_000_002n);
 });

@@ -19,7 +19,7 @@ export async function startLyingProxy(lie: Lie) {
   const bodies: string[] = [];
   const forward = async (request: IncomingMessage) => {
     const body = await text(request);
-    bodies.push(body);
+    if (request.method === 'POST') bodies.push(body);
     const post = { method: 'POST', body, headers: { 'Content-Type': 'application/json' } };
     return fetch(gateway + request.url, request.method === 'POST' ? post : {});
   };

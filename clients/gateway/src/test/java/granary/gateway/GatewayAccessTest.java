@@ -83,6 +83,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
                 .containsExactlyInAnyOrder(
                         "genesis",
                         "handovers",
+                        "tip",
                         "errors",
                         "assets",
                         "assets/{id}",

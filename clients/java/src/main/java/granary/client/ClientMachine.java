@@ -257,6 +257,11 @@ public final class ClientMachine implements Machine {
         calls.read(timeoutMillis, answer, (millis, done) -> keyLogs.page(log, from, waitMillis, millis, done));
     }
 
+    /** Serves {@link GranaryClient#tipSince}. */
+    Optional<ChainMessage.Tip> tipSince(long millis) {
+        return epochCheck.tipSince(millis);
+    }
+
     /** Serves {@link GranaryClient#refusals}. */
     public void refusals(RefusalQuery query, long timeoutMillis, Consumer<Optional<RefusalPage>> answer) {
         calls.read(timeoutMillis, answer, (millis, done) -> refusals.page(query, millis, done));

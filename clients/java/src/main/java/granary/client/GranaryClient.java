@@ -14,6 +14,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.membership.Directory;
+import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.Hold;
@@ -322,6 +323,14 @@ public final class GranaryClient implements AutoCloseable {
     /** Returns the highest height that this client has seen saved or read. */
     public long floor() {
         return floor.get();
+    }
+
+    /**
+     * Returns a header of that ledger time or later, with its finalization. It shows a third party that the epoch went on
+     * until then. If none is at hand the answer is empty at once, and one is fetched for a later call.
+     */
+    public CompletableFuture<Optional<Tip>> tipSince(long millis) {
+        return proven(Duration.ZERO, (machine, _, answer) -> answer.accept(Optional.of(machine.tipSince(millis))));
     }
 
     /** Returns how many reads of the present state have been proven so far, for all of this client's callers. */

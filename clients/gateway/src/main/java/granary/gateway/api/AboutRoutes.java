@@ -16,6 +16,7 @@ import granary.gateway.http.RouteGroup;
 import granary.gateway.keys.KeyReadiness;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.register.LeafRange;
 import granary.protocol.state.Seal;
 import granary.runtime.metrics.Exposition;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,8 @@ public record AboutRoutes(
     /** How long a probe waits for the other key logs, once that of requests is current. */
     private static final Duration REFRESH = Duration.ofSeconds(2);
 
+    private static final Duration TIP_PAUSE = Duration.ofMillis(50);
+
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.get("/openapi.json", admission.admit(RequestClass.PUBLIC, AboutRoutes::description));
@@ -57,6 +61,7 @@ public record AboutRoutes(
         routes.get("/metrics", admission.admit(RequestClass.MONITORING, call -> metrics(call, admission)));
         routes.get("/v1/genesis", admission.admit(RequestClass.READING, this::genesis));
         routes.get("/v1/handovers", admission.admit(RequestClass.LISTING, this::handovers, "after"));
+        routes.get("/v1/tip", admission.admit(RequestClass.READING, this::tip, "since", "wait"));
         routes.get("/v1/errors", admission.admit(RequestClass.PUBLIC, AboutRoutes::errors));
     }
 
@@ -201,6 +206,25 @@ public record AboutRoutes(
         var _ = presentSeal(call);
         call.answer(
                 HandoverFile.toJson(services.epoch(), call.queryNumber("after").orElse(0L)));
+    }
+
+    /** A seal of the first epoch has no header, so a caller needs this to know that the orderers have reached its time. */
+    private void tip(ApiCall call) throws InterruptedException {
+        long sinceMillis = call.queryNumber("since").orElse(0L);
+        do {
+            Optional<Tip> tip = services.client().tipSince(sinceMillis).join();
+            if (tip.isPresent()) {
+                call.answer(Json.object()
+                        .put("header", Json.base64(tip.get().header().encode()))
+                        .put(
+                                "finalization",
+                                Json.base64(Objects.requireNonNull(tip.get().finalization())
+                                        .encode())));
+                return;
+            }
+            Thread.sleep(TIP_PAUSE);
+        } while (call.timeLeft().compareTo(TIP_PAUSE) > 0);
+        throw Problem.UNANSWERED.because("no executor has shown a final block of that time");
     }
 
     private static void errors(ApiCall call) {

@@ -3625,8 +3625,12 @@ var RegisterRecord = union("kind of record", 1, {
 function emptyBook(member) {
   return { type: "book", member, entries: 0, accounts: 0, holds: 0, highestAccount: -1n };
 }
+var SERIALS_APART = 2n ** 13n;
 function nextAccount(genesis, book) {
-  return genesis.epoch.numbering.nextAfter(book.member, book.highestAccount);
+  const { numbering } = genesis.epoch;
+  const next = numbering.nextAfter(book.member, book.highestAccount);
+  if (next > book.highestAccount) return next;
+  return next + BigInt(book.accounts) * SERIALS_APART * (numbering.nextAfter(book.member, next) - next);
 }
 
 // src/proof/register.ts
@@ -4723,7 +4727,7 @@ var Link = class {
   }
   async #askOnce(question, deadline) {
     const { status, reply } = await this.exchange(question, deadline);
-    const answer = await question.believe(reply);
+    const answer = await question.believe(reply, deadline);
     if (answer !== void 0) return answer;
     const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
     throw new NoAnswerError(
@@ -4845,12 +4849,12 @@ function askAcrossEpochs(link, genesis, question, deadline) {
   const believe = async (reply) => {
     genesis.epoch.requireKnownVersion();
     try {
-      return await question.believe(reply);
+      return await question.believe(reply, deadline);
     } catch (error) {
       if (!(error instanceof ProofError && (error.fault === "unknown-epoch" || hasAbsence(reply)))) throw error;
       await fetchHandovers(link, genesis, deadline);
       genesis.epoch.requireKnownVersion();
-      return question.believe(reply);
+      return question.believe(reply, deadline);
     }
   };
   return link.ask({ ...question, believe }, deadline);
@@ -4887,7 +4891,7 @@ function isSignature(value) {
 }
 
 // src/gateway/keyed-transfer.ts
-async function keyedAnswerIn(genesis, reply, asked) {
+function keyedAnswerIn(genesis, reply, asked) {
   const result = reply.result ?? reply;
   const bytes2 = proofIn(result, "transaction");
   if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
@@ -4898,30 +4902,30 @@ async function keyedAnswerIn(genesis, reply, asked) {
   const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
   holds(isOrdered, "wrong-subject", "the transaction is another payment");
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = asked.member === void 0 && await memberNamedBy(transaction, answer, asked) === member;
-  requirePayersMember(member, asked, answer.status, isPayers);
+  const isPayers = memberNamedBy(genesis, transaction, answer, asked) === member;
+  requirePayersMember(member, asked, isPayers);
   return { ...answer, transaction, member };
 }
-async function memberNamedBy({ body }, answer, { order, managerOf }) {
-  const payerSigned = order === void 0 ? answer.status === "settled" : body.origin === order.from && (answer.status === "settled" || answer.status === "refused" && usesId(answer.outcome));
-  if (!payerSigned) return void 0;
-  const asMember = body.origin - originOfMember(0);
-  return body.claim?.member ?? (asMember >= 0n ? Number(asMember) : managerOf(body.origin));
+function memberNamedBy(genesis, { body }, answer, { order }) {
+  if (order === void 0 || body.origin !== order.from || answer.status === "expired") return void 0;
+  if (answer.status === "refused" && !usesId(answer.outcome)) return void 0;
+  if (body.claim) return body.claim.member;
+  return genesis.predatesPaymentKeys ? order.manager : void 0;
 }
 function answerWithoutTransaction(genesis, result, asked) {
   if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
   if (result.voucher === void 0) return void 0;
   if (result.body_hash !== void 0) throw unprovable("it no longer has the key's transaction");
   const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked, "cancelled", false);
+  requirePayersMember(member, asked, false);
   return { status: "cancelled", member };
 }
-function requirePayersMember(member, asked, status, isNamedByPayer) {
+function requirePayersMember(member, asked, isNamedByPayer) {
   if (asked.member !== void 0) {
     holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
   } else if (!isNamedByPayer) {
     throw unprovable(
-      `member ${member} says that its key is ${status}. If that is the gateway's, give the option "member"`
+      'the key may have paid, but this client does not know whose keys it means. Give it the option "member"'
     );
   }
 }
@@ -4929,6 +4933,41 @@ function pays({ body }, { from, to, amount, reference = "" }) {
   const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
   return legs.length === body.operations.length && legs.length <= 2 && legs[0]?.from === from && legs.at(-1)?.to === to && (legs.length === 1 || legs[1]?.from !== from) && body.reference === reference;
 }
+
+// src/gateway/orderers-time.ts
+var MAX_SEAL_AGE_MILLIS = 3e4;
+var Finalization = struct({ vote: Vote, orderers: Signatures });
+var OrderersTime = class {
+  constructor(link, genesis, now) {
+    this.link = link;
+    this.genesis = genesis;
+    this.now = now;
+  }
+  link;
+  genesis;
+  now;
+  #provenMillis = 0;
+  /** Requires proof that the epoch went on until that time, or until lately. Later epochs' seals have their own. */
+  async require(claimedMillis, deadline) {
+    const { epoch } = this.genesis;
+    const neededMillis = Math.min(claimedMillis, this.now() - MAX_SEAL_AGE_MILLIS);
+    if (epoch.number > 0 || this.#provenMillis >= neededMillis) return;
+    const since = Math.ceil(Math.min(claimedMillis, neededMillis + MAX_SEAL_AGE_MILLIS / 2));
+    const { status, reply } = await this.link.exchange({ path: `/v1/tip?since=${since}&wait=5` }, deadline);
+    const [headerBytes, votes] = [proofIn(reply, "header"), proofIn(reply, "finalization")];
+    if (headerBytes === void 0 || votes === void 0) {
+      const reason = `it replied ${status} at /v1/tip, which gateways have from release 0.4.0`;
+      throw isWorthRetrying({ status }) ? new NoAnswerError(reason) : unprovable(reason);
+    }
+    const header = decode(BlockHeader, headerBytes);
+    const { vote, orderers } = decode(Finalization, votes);
+    requirePresent(epochOfView(vote.view) > 0 || this.genesis.epoch !== epoch);
+    holds(vote.choice === "finalize" && vote.block === hashOf("blockHeader", BlockHeader, header), "not-finalized");
+    checkQuorum(epoch.ordering, epoch.bytesToSign("vote", Vote, vote), orderers);
+    this.#provenMillis = Math.max(this.#provenMillis, header.timeMillis);
+    if (this.#provenMillis < neededMillis) throw new NoAnswerError("no orderers vouch for the time of its proof");
+  }
+};
 
 // src/gateway/statement-reply.ts
 function statementIn(genesis, number, period, reply) {
@@ -4955,12 +4994,12 @@ var USUAL_TIMEOUT_MILLIS = 3e4;
 var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
 var MAX_PAYERS_KEPT = 1e5;
 var QUIET_FEED_PAUSE_MILLIS = 100;
-var MAX_SEAL_AGE_MILLIS = 3e4;
 var GranaryClient = class {
   genesis;
   #link;
   #floor;
   #now;
+  #orderersTime;
   #payers = /* @__PURE__ */ new Map();
   #member;
   constructor(options) {
@@ -4968,6 +5007,7 @@ var GranaryClient = class {
     this.#link = new Link(options.gateway, options.fetch, options.token);
     this.#floor = new Floor(options.floor);
     this.#now = options.now ?? Date.now;
+    this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
   }
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
@@ -5010,23 +5050,22 @@ var GranaryClient = class {
         path: "/v1/transfers?voucher=true",
         headers: { "Idempotency-Key": JSON.stringify(key) },
         body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order, managerOf: async () => manager })
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, manager } })
       };
     });
     if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
     return answer;
   }
-  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  /**
+   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
+   * A used key is `unknown` too, with no such status, until the client knows its `member`.
+   */
   keyOutcome(key, options) {
-    return this.#keyed(options, async (signal) => ({
+    return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, {
-        key,
-        member: this.#member,
-        managerOf: async (origin) => (await this.#payer(origin, { ...options, signal })).manager
-      })
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member })
     }));
   }
   /** The value is undefined if it is proven that there is no such account. */
@@ -5086,7 +5125,7 @@ var GranaryClient = class {
    */
   async receipt(entry, options) {
     const floor = await this.#floor.height();
-    const believe = (reply) => {
+    const believe = async (reply, deadline) => {
       const hex2 = reply.proof?.payment;
       if (typeof hex2 !== "string") return void 0;
       const proof = fromHex(hex2);
@@ -5095,6 +5134,8 @@ var GranaryClient = class {
       holds(value.entries.some(isAsked), "wrong-subject", "the receipt is of another entry");
       requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
       requireAtFloor(value.height, floor);
+      const times = [...sealsOfPayment(proof).map((seal) => seal.attestation), ...value.entries];
+      await this.#orderersTime.require(Math.max(...times.map(({ timeMillis }) => timeMillis)), deadline);
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
@@ -5109,12 +5150,18 @@ var GranaryClient = class {
   #askOutcome(question, signal) {
     const believe = async (reply) => {
       const { epoch, timing } = this.genesis;
-      const answer = await question.believe(reply);
+      const answer = await question.believe(reply, signal);
       if (answer?.status === "expired" && epoch.number > 0) {
         const { timeMillis } = await this.book(0, { signal });
         requirePresent(this.genesis.epoch !== epoch);
         if (timeMillis <= windowOf(answer.key.id, timing).closesMillis)
           throw new NoAnswerError("the id's window is still open");
+      }
+      if (answer?.status === "expired") {
+        await this.#orderersTime.require(windowOf(answer.key.id, timing).closesMillis, signal);
+      } else if (answer && "receipt" in answer) {
+        const { opensMillis } = windowOf(answer.key.id, timing);
+        await this.#orderersTime.require(Math.max(opensMillis, answer.receipt.seal.attestation.timeMillis), signal);
       }
       const isOld = answer && "receipt" in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
       return isOld ? { ...answer, historic: true } : answer;
@@ -5153,12 +5200,13 @@ var GranaryClient = class {
   }
   async #read(about, path, verify, options, maxBytes) {
     const floor = await this.#floor.height();
-    const believe = (reply) => {
+    const believe = async (reply, deadline) => {
       const read2 = verify(reply);
       if (read2 === void 0) return void 0;
       requirePresent(read2.historic);
       requireAtFloor(read2.height, floor);
       if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
+      await this.#orderersTime.require(read2.timeMillis, deadline);
       return read2;
     };
     const atFloor = `${path}${path.includes("?") ? "&" : "?"}floor=${floor}`;
@@ -5205,6 +5253,7 @@ async function within(options, run) {
 // src/ledger/numbering.ts
 var FIRST_BLOCK = 2n ** 52n;
 var BLOCK = 2n ** 44n;
+var MIDDLE_SERIAL = BLOCK / 2n;
 var AccountNumbering = class {
   constructor(founders, members) {
     this.founders = founders;
@@ -5215,11 +5264,13 @@ var AccountNumbering = class {
   openerOf(account) {
     return Number(this.#isInLaterBlock(account) ? (account - FIRST_BLOCK) / BLOCK : account % BigInt(this.founders));
   }
-  /** The member's lowest number above this one. */
+  /** The member's lowest number above this one. After its last, that is one from the middle of its numbers. */
   nextAfter(member, account) {
     const [lowest, founders] = [account + 1n, BigInt(this.founders)];
+    if (member >= this.founders && lowest >= blockOf(member + 1)) return blockOf(member) + MIDDLE_SERIAL;
     if (member >= this.founders) return lowest > blockOf(member) ? lowest : blockOf(member);
     const next = lowest + (BigInt(member) + founders - lowest % founders) % founders;
+    if (next >= 2n ** 53n) return BigInt(member) + MIDDLE_SERIAL * founders;
     return this.#isInLaterBlock(next) ? this.nextAfter(member, blockOf(this.members) - 1n) : next;
   }
   #isInLaterBlock(account) {
@@ -5438,6 +5489,10 @@ var Genesis = class _Genesis {
     });
     return { genesis, missing: missing.map((member) => member.name) };
   }
+  /** Whether release 0.2 wrote the file. */
+  get predatesPaymentKeys() {
+    return this.#founding.predatesPaymentKeys;
+  }
   /** The newest epoch that is known. */
   get epoch() {
     return this.epochAt(this.#epochs.length - 1);
@@ -5509,6 +5564,7 @@ function readFounding(file) {
     accounts: numberIn(file, "accounts"),
     accountsHash: hexIn(file, "accounts_hash", 32),
     capacity: readCapacity(objectIn(file, "capacity")),
+    predatesPaymentKeys: file.payment_keys === void 0,
     volumeBlocks: file.volume_blocks === void 0 ? STANDARD_VOLUME_BLOCKS : numberIn(file, "volume_blocks")
   };
 }

@@ -12,7 +12,9 @@ import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verifier;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows that the client's epoch has not ended, or only just. A liar with retired executors' keys could otherwise answer a
@@ -57,6 +59,9 @@ public final class EpochCheck {
     /** By executor, the requests that it has not answered. */
     private final long[] owed;
 
+    private @Nullable Tip newestTip;
+    private long wantedTipMillis = ANY_TIME;
+    private long nextTipAskMillis = LedgerClock.NEVER;
     private long headerMillis;
     private long confirmedMillis = LedgerClock.NEVER;
     private long nextAskMillis = LedgerClock.NEVER;
@@ -116,6 +121,20 @@ public final class EpochCheck {
         return () -> waiters.remove(waiter);
     }
 
+    /** Returns a verified final header of that time or later. If none is at hand, the executors are asked for the next call. */
+    public Optional<Tip> tipSince(long millis) {
+        if (newestTip != null && newestTip.header().timeMillis() >= millis) {
+            return Optional.of(newestTip);
+        }
+        wantedTipMillis = Math.max(wantedTipMillis, millis);
+        long nowMillis = host.clock().steadyMillis();
+        if (nowMillis >= nextTipAskMillis) {
+            nextTipAskMillis = nowMillis + REPEAT_MILLIS;
+            verifier.epoch().execution().nodes().forEach(this::ask);
+        }
+        return Optional.empty();
+    }
+
     /** A new client makes its first calls before its links are up. */
     public void connected(NodeId executor) {
         if (!waiters.isEmpty() || (nextAskMillis != LedgerClock.NEVER && !isYoungerThan(VALID_MILLIS / 2))) {
@@ -137,12 +156,15 @@ public final class EpochCheck {
         checks.run(
                 executor,
                 DecodedSize.of(finalization),
-                () -> isNews(header),
+                () -> isNews(header) || tipMillis() < Math.min(wantedTipMillis, header.timeMillis()),
                 () -> verifier.ordering().finalized(header, finalization),
                 verdict -> {
                     if (verdict instanceof Rejected<BlockHeader>(Fault fault)) {
                         peerHealth.ban(executor, fault);
                     } else {
+                        if (header.timeMillis() > tipMillis()) {
+                            newestTip = tip;
+                        }
                         headerMillis = Math.max(headerMillis, header.timeMillis());
                         releaseShown();
                     }
@@ -153,6 +175,10 @@ public final class EpochCheck {
         long knownMillis = newestHeaderMillis();
         return header.timeMillis() > knownMillis
                 && (knownMillis <= wantedAfterMillis || !isYoungerThan(VALID_MILLIS / 2));
+    }
+
+    private long tipMillis() {
+        return newestTip == null ? ANY_TIME : newestTip.header().timeMillis();
     }
 
     private long newestHeaderMillis() {
