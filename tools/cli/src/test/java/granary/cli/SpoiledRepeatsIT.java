@@ -5,6 +5,13 @@ import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import granary.cli.terminal.ExitCode;
+import granary.client.answer.Answer;
+import granary.client.keys.KeyAnswer;
+import granary.client.keys.KeyedPayer;
+import granary.client.trade.TradeException;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.testkit.Slow;
 import java.io.IOException;
@@ -38,7 +45,7 @@ import tools.jackson.databind.JsonNode;
  * One payment is settled by each command and each route of the gateway that pays. Every test repeats them all under one
  * spoiled condition. No repeat may say that nothing was paid, and none may pay.
  */
-@Slow(seconds = 170)
+@Slow(seconds = 220)
 class SpoiledRepeatsIT extends GatewayFixture {
     private static final int OWN_MEMBER = 44;
     private static final Path FAKETIME = Path.of("/usr/bin/faketime");
@@ -46,10 +53,13 @@ class SpoiledRepeatsIT extends GatewayFixture {
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<String> commands = new ArrayList<>();
 
-    /** The body for each route. The route is also its key. */
+    /** The body for each key. A key begins with its route. */
     private final Map<String, String> requests = new LinkedHashMap<>();
 
     private Terminal granary;
+    private String operations;
+    private long payeeAbroad;
+    private long creditorBank;
 
     @BeforeAll
     void payInEveryWay() throws IOException {
@@ -58,9 +68,10 @@ class SpoiledRepeatsIT extends GatewayFixture {
         granary.run("transfer %s --draft ~/way.json", terms).done();
         granary.offline("trade sign ~/way.json --yes").done();
         Files.writeString(network.dir().resolve("way.csv"), "from,to,amount,asset\n10,11,2,UNIT@0\n");
-        Files.writeString(network.dir().resolve("way.xml"), bankFile("BY-COMMAND"));
+        Files.writeString(network.dir().resolve("way.xml"), bankFile("BY-COMMAND", 10, 11));
         Files.writeString(network.dir().resolve("way.txt"), "serial,asset,balance\n7000,UNIT@0,2\n");
-        for (String kind : List.of("json", "csv", "xml", "txt")) {
+        payAcrossBanks();
+        for (String kind : List.of("json", "csv", "xml", "txt", "routed.xml", "netting.json")) {
             String whole = Files.readString(network.dir().resolve("way." + kind));
             Files.writeString(network.dir().resolve("cut." + kind), cut(whole));
         }
@@ -80,8 +91,7 @@ class SpoiledRepeatsIT extends GatewayFixture {
         settle("account import ~/way.txt --member " + OWN_MEMBER);
 
         String order = transfer(10, 11, "2");
-        String operations =
-                "{'operations': [%s]}".formatted(order.replace("{", "{'type': 'transfer', 'asset': 'UNIT@0', "));
+        operations = "{'operations': [%s]}".formatted(order.replace("{", "{'type': 'transfer', 'asset': 'UNIT@0', "));
         JsonNode draft = gateway.signed("/v1/drafts", operations).ok().get("draft");
         JsonNode signed = gateway.signed("/v1/drafts/sign", "{'draft': %s}".formatted(draft))
                 .ok();
@@ -89,14 +99,54 @@ class SpoiledRepeatsIT extends GatewayFixture {
         requests.put(BULK, bulk(2, _ -> order));
         requests.put("/v1/operations", operations.replace("]}", "], 'id': '%s'}".formatted(newId())));
         requests.put("/v1/transactions", "{'transaction': %s}".formatted(signed.get("transaction")));
-        requests.put("/v1/payment-files", bankFile("BY-GATEWAY"));
-        requests.forEach((path, body) -> assertThat(
-                        gateway.signed(path + "?wait=120", path, body).join().status())
+        requests.put("/v1/payment-files", bankFile("BY-GATEWAY", 10, 11));
+        requests.forEach((key, body) -> assertThat(gateway.signed(routeOf(key) + "?wait=120", key, body)
+                        .join()
+                        .status())
                 .isEqualTo(200));
+    }
+
+    /** A customer of member 40 pays one of member 41 by that bank's route, and the banks then net. */
+    private void payAcrossBanks() throws IOException {
+        long payer = issue("WAYS@40", 0, 40, "100");
+        payeeAbroad = issue("WAYS@41", 0, 41, "100");
+        issue("WAYS@44", 0, 44, "1");
+        granary.offline("key new route").done();
+        var accounts = new ArrayList<Long>();
+        for (int bank : List.of(41, 40)) {
+            for (int issuer : List.of(40, 41, 44)) {
+                accounts.add(granary.run("account open --asset WAYS@%d --member %d --owner route", issuer, bank)
+                        .done()
+                        .at("/accounts/0")
+                        .asLong());
+            }
+        }
+        granary.run("asset issue WAYS@41 --to %d --amount 100", accounts.get(1)).done();
+        granary.run("asset issue WAYS@44 --to %d --amount 100", accounts.getLast())
+                .done();
+        granary.run("route add --in %d --out %d", accounts.getFirst(), accounts.get(1))
+                .done();
+        creditorBank = accounts.get(2);
+        Files.writeString(
+                network.dir().resolve("scheme.json"),
+                "{\"settlement_asset\": \"WAYS@44\", \"accounts\": %s}".formatted(accounts));
+        Files.writeString(network.dir().resolve("way.routed.xml"), bankFile("BY-ROUTE", payer, payeeAbroad));
+
+        settle(withId("transfer --from %d --to %d --amount 2 --asset WAYS@40".formatted(payer, payeeAbroad)));
+        settle("pay ~/way.routed.xml --report ~/report.xml");
+        granary.run("netting draft ~/scheme.json --out ~/way.netting.json").done();
+        granary.run("netting sign ~/scheme.json ~/way.netting.json").done();
+        settle("trade submit ~/way.netting.json");
+        requests.put(TRANSFERS + " by route", transfer(payer, payeeAbroad, "2"));
+        requests.put(BULK + " by route", bulk(2, _ -> transfer(payer, payeeAbroad, "2")));
     }
 
     @AfterEach
     void eachWasPaidOnce() {
+        assertThat(granary.run("balance %d", payeeAbroad).done().get("balance").asLong())
+                .isEqualTo(110);
+        assertThat(granary.run("balance %d", creditorBank).done().get("balance").asLong())
+                .isEqualTo(4);
         assertThat(granary.run("balance 10").done().get("balance").asLong()).isEqualTo(OPENING - 25);
         assertThat(granary.run("balance 11").done().get("balance").asLong()).isEqualTo(OPENING + 25);
     }
@@ -137,6 +187,57 @@ class SpoiledRepeatsIT extends GatewayFixture {
         repeatRequests(gateway, "", SpoiledRepeatsIT::cut);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"[]", "[{"})
+    void withNoRoutesOrDamagedOnes(String spoiled) throws IOException {
+        Path routes = network.dir().resolve("routes.json");
+        String whole = Files.readString(routes);
+        Files.writeString(routes, spoiled);
+        try {
+            repeatCommands(granary::run);
+            repeatRequests(gateway, "", UnaryOperator.identity());
+        } finally {
+            Files.writeString(routes, whole);
+        }
+    }
+
+    /** TypeScript's repeats are in its own {@code keys.test.ts}. */
+    @Test
+    void byTheJavaLibraryWithAWrongKeyNoTimeOrNoCache(@TempDir Path dir) {
+        var payment = new Operation.Transfer(20, 21, 2);
+        Signer owner = network.keys().account(20);
+        Transaction paid;
+        try (KeyedPayer payer = keyedPayer(dir.resolve("first"))) {
+            paid = ((KeyAnswer.Used) payer.transfer("java", payment, "", owner, TIMEOUT))
+                    .own()
+                    .orElseThrow()
+                    .transaction();
+        }
+
+        for (Duration timeout : List.of(Duration.ZERO, TIMEOUT)) {
+            assertThat(client.submit(paid, timeout).join()).isInstanceOfAny(Answer.Settled.class, Answer.Unknown.class);
+            try (KeyedPayer payer = keyedPayer(dir.resolve("empty-" + timeout))) {
+                for (KeyAnswer answer : List.of(
+                        payer.transfer("java", payment, "", network.keys().account(22), timeout),
+                        payer.cancel("java", timeout))) {
+                    if (timeout.isPositive() || answer instanceof KeyAnswer.Used) {
+                        assertThat(((KeyAnswer.Used) answer).use().transaction())
+                                .isEqualTo(paid.key());
+                    }
+                }
+            } catch (TradeException e) {
+                assertThat(e.reason()).isEqualTo(TradeException.Reason.UNANSWERED);
+                assertThat(timeout).isZero();
+            }
+        }
+        assertThat(granary.run("balance 21").done().get("balance").asLong()).isEqualTo(OPENING + 2);
+    }
+
+    private KeyedPayer keyedPayer(Path cache) {
+        return KeyedPayer.open(
+                cache, client, network.genesis(), 0, network.keys().memberClient(0));
+    }
+
     @Test
     void withAJvmThatCannotStart() {
         repeatCommands(line -> {
@@ -160,6 +261,12 @@ class SpoiledRepeatsIT extends GatewayFixture {
         Process skewed = launch(clock, "gateway run --listen " + url.getAuthority());
         try (GatewayCaller caller = callerOnceListening(skewed, url)) {
             repeatRequests(caller, "?wait=5", UnaryOperator.identity());
+            if (error.startsWith("-")) {
+                GatewayCaller.Reply draft = caller.signed("/v1/drafts?wait=120", operations);
+                assertThat(Instant.parse(draft.ok().get("closes").asString()))
+                        .as("a draft's end")
+                        .isAfter(Instant.now());
+            }
             Instant founded = Instant.ofEpochMilli(network.genesis().createdMillis());
             assertThat(caller.get("/v1/accounts/0/statement?wait=5&from=" + founded)
                             .status())
@@ -184,8 +291,8 @@ class SpoiledRepeatsIT extends GatewayFixture {
 
     private void repeatRequests(GatewayCaller caller, String query, UnaryOperator<String> spoil) {
         var replies = requests.entrySet().stream()
-                .map(request ->
-                        caller.signed(request.getKey() + query, request.getKey(), spoil.apply(request.getValue())))
+                .map(request -> caller.signed(
+                        routeOf(request.getKey()) + query, request.getKey(), spoil.apply(request.getValue())))
                 .toList();
         assertThat(replies).allSatisfy(pending -> {
             GatewayCaller.Reply reply = pending.join();
@@ -250,12 +357,16 @@ class SpoiledRepeatsIT extends GatewayFixture {
     }
 
     /** It is due since yesterday, which the slow clock has not reached. */
-    private static String bankFile(String id) {
-        return BankMessage.paying(id, 10, List.of(new BankMessage.Payment(id, 11, "2")))
+    private static String bankFile(String id, long from, long to) {
+        return BankMessage.paying(id, from, List.of(new BankMessage.Payment(id, to, "2")))
                 .replace("USD", "XXX")
                 .replace(
                         "2020-01-01",
                         LocalDate.now(ZoneId.systemDefault()).minusDays(1).toString());
+    }
+
+    private static String routeOf(String key) {
+        return key.replaceFirst(" .*", "");
     }
 
     private static String cut(String text) {
