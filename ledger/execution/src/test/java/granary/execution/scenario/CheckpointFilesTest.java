@@ -149,6 +149,26 @@ class CheckpointFilesTest {
         aged.world.runUntil(() -> node.status().equals(NodeStatus.ready(node.height())));
     }
 
+    /** The node cannot tell a lying refusal and a slow peer from a true refusal and a peer that is silent for good. */
+    @Test
+    void oneThatARefusalAndASilenceMadeSeemLostIsStillFetched() {
+        Name name = aged.awaitFile("checkpoints");
+        aged.world.runFor(20_000);
+        layer.executor(1).disk().files().setRoom(0);
+        layer.executor(1).disk().files().remove(name);
+        SimNetwork.Rule silence = aged.world
+                .links()
+                .drop(envelope -> envelope.to().equals(layer.executor(2))
+                        && envelope.message() instanceof ChunkRequest(long _, ChunkQuery.FilePart _));
+        node.disk().files().remove(name);
+        aged.world.runUntil(() -> node.status().detail().contains("its peers cannot supply"));
+
+        silence.lift();
+
+        aged.world.runUntil(() -> node.status().equals(NodeStatus.ready(node.height())));
+        assertThat(contents(node, name)).isEqualTo(contents(layer.executor(2), name));
+    }
+
     /** Each executor is wiped as soon as the one before says that it is ready. */
     @Test
     void checkpointsOutliveTheReplacementOfEveryDiskInTurn() {
