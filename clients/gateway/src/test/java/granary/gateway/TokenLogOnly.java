@@ -3,10 +3,12 @@ package granary.gateway;
 import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
 import granary.client.keys.KeyLedger;
+import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.keys.log.PackedUses;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Transaction;
 import java.time.Duration;
@@ -76,7 +78,8 @@ final class TokenLogOnly implements KeyLedger {
     }
 
     private synchronized KeyLogReading page(int from) {
-        return new KeyLogReading(from, List.copyOf(uses.subList(from, uses.size())), uses.size(), ++height, now());
+        MerkleFrontier before = PackedUses.of(uses.subList(0, from)).appendTo(MerkleFrontier.EMPTY);
+        return new KeyLogReading(before, List.copyOf(uses.subList(from, uses.size())), uses.size(), 0, ++height, now());
     }
 
     private long now() {

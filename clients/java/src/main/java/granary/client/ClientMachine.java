@@ -130,7 +130,7 @@ public final class ClientMachine implements Machine {
         peerHealth = new PeerHealth(host);
         ledger = new LedgerClock(host.clock());
         clockCheck = new ClockCheck(host.clock());
-        calls = new OpenCalls(host.clock(), verifier.epoch().timing());
+        calls = new OpenCalls(host.clock(), verifier.epoch());
         beginEpoch();
     }
 
@@ -294,6 +294,10 @@ public final class ClientMachine implements Machine {
 
     /** Returns the highest height that this client has seen saved or read. */
     public long floor() {
+        return seen().height();
+    }
+
+    SeenHeight seen() {
         return calls.floor();
     }
 
@@ -314,7 +318,11 @@ public final class ClientMachine implements Machine {
 
     /** Restores the floor that the same reader had reached in an earlier process. */
     public void raiseFloor(long height) {
-        calls.restoreFloor(height);
+        raiseFloor(new SeenHeight(ShownFloor.ANY_EPOCH, height));
+    }
+
+    void raiseFloor(SeenHeight seen) {
+        calls.restoreFloor(seen);
     }
 
     /** Says how the wall clock seems wrong, if it does. A fast one fails reads, and either kind fails new ids. */

@@ -66,7 +66,7 @@ public final class GranaryClient implements AutoCloseable {
 
     private final HostedClient<ClientMachine> hosted;
     private final AtomicReference<Verifier> newest;
-    private final AtomicLong floor;
+    private final ShownFloor floor;
     private final AtomicLong freshReads;
 
     /** Each open call has an action here, which ends the call if the machine stops first. */
@@ -79,10 +79,10 @@ public final class GranaryClient implements AutoCloseable {
 
     private final boolean readsPresent;
 
-    private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest) {
+    private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest, ShownFloor floor) {
         this.newest = newest;
         this.hosted = hosted;
-        floor = new AtomicLong();
+        this.floor = floor;
         freshReads = new AtomicLong();
         endings = ConcurrentHashMap.newKeySet();
         log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
@@ -125,14 +125,20 @@ public final class GranaryClient implements AutoCloseable {
         Verifier verifier = source.directory().verifier();
         ProtocolVersions.require(verifier.epoch());
         var newest = new AtomicReference<>(verifier);
+        var floor = new ShownFloor(verifier.epoch());
+        Consumer<Verifier> entered = next -> {
+            newest.set(next);
+            floor.enter(next.epoch());
+        };
         var client = new GranaryClient(
                 runtime.host(
                         source,
                         clientKey,
                         dialed,
                         host -> new ClientMachine(
-                                verifier.in(host.membership().epoch()), member, clientKey, host, newest::set)),
-                newest);
+                                verifier.in(host.membership().epoch()), member, clientKey, host, entered)),
+                newest,
+                floor);
         var _ = client.hosted.ended().whenComplete((_, _) -> client.endings.forEach(client::end));
         return client;
     }
@@ -320,8 +326,13 @@ public final class GranaryClient implements AutoCloseable {
         return hosted.directory();
     }
 
-    /** Returns the highest height that this client has seen saved or read. */
+    /** Returns the highest height that this client has seen saved or read. It falls only if a handover rules that height out. */
     public long floor() {
+        return seen().height();
+    }
+
+    /** Returns the {@link #floor} with its epoch, for another client of the same reader. */
+    public SeenHeight seen() {
         return floor.get();
     }
 
@@ -355,8 +366,13 @@ public final class GranaryClient implements AutoCloseable {
 
     /** Restores the floor that the same reader had reached in an earlier process. It binds every later read. */
     public void raiseFloor(long height) {
-        hosted.post(machine -> machine.raiseFloor(height));
-        floor.accumulateAndGet(height, Math::max);
+        raiseFloor(new SeenHeight(ShownFloor.ANY_EPOCH, height));
+    }
+
+    /** Raises the floor to what another client has {@link #seen}, for as long as no handover rules that out. */
+    public void raiseFloor(SeenHeight seen) {
+        hosted.post(machine -> machine.raiseFloor(seen));
+        floor.raise(seen);
     }
 
     /** Says why calls may go unanswered, if the client knows of a cause that waiting will not remove. */
@@ -461,7 +477,9 @@ public final class GranaryClient implements AutoCloseable {
     }
 
     private void finish(ClientMachine machine, Runnable ending, Runnable completion) {
-        floor.accumulateAndGet(machine.floor(), Math::max);
+        if (machine.floor() > floor()) {
+            floor.raise(machine.seen());
+        }
         if (endings.remove(ending)) {
             completion.run();
         }

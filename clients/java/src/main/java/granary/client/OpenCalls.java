@@ -31,14 +31,14 @@ final class OpenCalls {
     private final Clock clock;
     private final Timing timing;
     private final Set<Call<?>> open = new LinkedHashSet<>();
+    private final ShownFloor shownFloor;
     private @Nullable EpochCheck check;
     private Floor provenFloor = new Floor();
-    private long shownFloor;
-    private long restoredFloor;
 
-    OpenCalls(Clock clock, Timing timing) {
+    OpenCalls(Clock clock, Epoch first) {
         this.clock = clock;
-        this.timing = timing;
+        timing = first.timing();
+        shownFloor = new ShownFloor(first);
     }
 
     /**
@@ -48,20 +48,20 @@ final class OpenCalls {
     void enter(Epoch epoch, EpochCheck epochCheck, Floor floor) {
         check = epochCheck;
         provenFloor = floor;
+        shownFloor.enter(epoch);
         floor.raise(Math.max(
-                restoredFloor,
+                floor().height(),
                 epoch.number() == Epoch.FIRST_EPOCH ? 0 : epoch.start().height() + 1));
         List.copyOf(open).forEach(Call::make);
     }
 
-    long floor() {
-        return shownFloor;
+    SeenHeight floor() {
+        return shownFloor.get();
     }
 
-    void restoreFloor(long height) {
-        restoredFloor = Math.max(restoredFloor, height);
-        shownFloor = Math.max(shownFloor, height);
-        provenFloor.raise(height);
+    void restoreFloor(SeenHeight seen) {
+        shownFloor.raise(seen);
+        provenFloor.raise(floor().height());
     }
 
     void outcome(TransactionKey key, long timeoutMillis, Consumer<Answer> answer, Maker<Answer> maker) {
@@ -131,7 +131,9 @@ final class OpenCalls {
         }
 
         private void endProven(T answer) {
-            shownFloor = Math.max(shownFloor, provenFloor.height());
+            if (provenFloor.height() > floor().height()) {
+                shownFloor.raise(new SeenHeight(floor().epoch(), provenFloor.height()));
+            }
             end(answer);
         }
 

@@ -28,6 +28,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A live client at a boundary, and against retired keys. Each sample epoch lasts an hour, and has all new keys. */
 class ChangeOfEpochTest {
@@ -91,6 +93,25 @@ class ChangeOfEpochTest {
         assertThat(outcomeOf(forged, nodes)).isEqualTo(new Answer.Unknown(forged.key()));
         assertThat(nodes.<Long>answerTo((client, done) -> done.accept(client.floor()), (_, _) -> {}))
                 .isZero();
+    }
+
+    /** B2451. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, false"})
+    void aHandoverEndsOnlyTheFloorOfAnEarlierEpoch(long epoch, boolean ends) {
+        var nodes = withSilentStorage(FOUNDING, HOUR_MILLIS);
+        var high = new SeenHeight(epoch, 1L << 40);
+
+        long floor = nodes.<Long>answerTo(
+                (client, done) -> {
+                    client.raiseFloor(high);
+                    client.enter(FIRST.epoch());
+                    client.raiseFloor(high);
+                    done.accept(client.floor());
+                },
+                (_, _) -> {});
+
+        assertThat(floor).isEqualTo(ends ? FIRST.epoch().start().height() : high.height());
     }
 
     @Test

@@ -41,7 +41,7 @@ public final class Revocations implements RevokedTokens {
 
     private final PaymentKeys log;
     private final PaymentSecret secret;
-    /** The highest view, and when one of its height was first seen, by the steady clock. */
+    /** The latest view, and when one of its block was first seen, by the steady clock. */
     private record Seen(KeyView view, long sinceNanos) {}
 
     private final AtomicReference<@Nullable Seen> last = new AtomicReference<>();
@@ -136,10 +136,9 @@ public final class Revocations implements RevokedTokens {
     }
 
     private Seen remember(KeyView view) {
-        return Objects.requireNonNull(last.updateAndGet(
-                seen -> seen == null || view.height() > seen.view().height()
-                        ? new Seen(view, System.nanoTime())
-                        : view.height() == seen.view().height() ? new Seen(view, seen.sinceNanos()) : seen));
+        return Objects.requireNonNull(last.updateAndGet(seen -> seen == null || view.isAfter(seen.view())
+                ? new Seen(view, System.nanoTime())
+                : seen.view().isAfter(view) ? seen : new Seen(view, seen.sinceNanos())));
     }
 
     private PaymentKey keyOf(String sha256) {

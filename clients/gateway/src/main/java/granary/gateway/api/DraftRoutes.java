@@ -75,7 +75,6 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         if (!proofs.stream().allMatch(call.grant()::mayRead)) {
             call.grant().requireEveryAccount();
         }
-        services.reads().shown(services.client().floor());
         explain(call, draft);
     }
 

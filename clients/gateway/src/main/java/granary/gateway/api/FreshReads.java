@@ -1,10 +1,12 @@
 package granary.gateway.api;
 
 import granary.client.GranaryClient;
+import granary.client.SeenHeight;
 import granary.client.keys.PaymentKeys;
 import granary.client.trade.TradeException;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
+import granary.protocol.state.Seal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -33,7 +35,7 @@ public final class FreshReads {
     public void findFloor(PaymentKeys log) throws InterruptedException {
         while (!hasFloor()) {
             try {
-                shown(log.barrier(PaymentKeys.within(ONE_TRY)));
+                var _ = log.barrier(PaymentKeys.within(ONE_TRY));
                 floorFound.countDown();
             } catch (TradeException _) {
                 Thread.sleep(PAUSE.multipliedBy(10));
@@ -52,7 +54,6 @@ public final class FreshReads {
             T answer = question.apply(call.timeLeft()).join();
             long height = heightOf.applyAsLong(answer);
             if (height >= call.floor()) {
-                shown(height);
                 return answer;
             }
             if (call.timeLeft().compareTo(PAUSE.multipliedBy(10)) < 0) {
@@ -62,10 +63,10 @@ public final class FreshReads {
         }
     }
 
-    /** Raises the gateway's floor. It must be called before anything of that verified height leaves the gateway. */
-    public void shown(long height) {
-        if (height > client.floor()) {
-            client.raiseFloor(height);
+    /** Raises the gateway's floor to a verified seal that may be above its client's floor, before anything under that seal is shown. */
+    public void shown(Seal seal) {
+        if (seal.height() > client.floor()) {
+            client.raiseFloor(new SeenHeight(seal.epoch(), seal.height()));
         }
     }
 

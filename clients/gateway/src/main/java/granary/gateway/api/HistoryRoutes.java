@@ -116,7 +116,6 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 Thread.sleep(PAUSE);
                 return cursor;
             }
-            services.reads().shown(page.seal().height());
             write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + toJson(page, () -> PAGE_TIMEOUT));
             return page.nextCursor();
         } catch (CompletionException _) {
@@ -148,7 +147,6 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             throw Problem.BAD_REQUEST.because("'from' must not lie in the future");
         }
         AccountStatement statement = statement(call, number, fromMillis, toMillis);
-        services.reads().shown(statement.height());
         if (format.equals("camt.053")) {
             call.streamXml(Camt053.of(statement, services.epoch(), ibans.get(), System.currentTimeMillis()));
             return;
@@ -184,7 +182,6 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 .orElseThrow(() ->
                         Problem.NOT_FOUND.because("account %d has no entry of a transaction with the sequence number %d"
                                 .formatted(number, sequence)));
-        services.reads().shown(file.height());
         call.context()
                 .contentType("application/json")
                 .result(file.toJson(call.carriedUpTo(services.epoch())).getBytes(StandardCharsets.UTF_8));

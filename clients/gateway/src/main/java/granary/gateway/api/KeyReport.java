@@ -63,13 +63,11 @@ record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
     /** Describes a key that is used, and throws for any other. */
     ObjectNode describe(RequestState state) throws InterruptedException, TimeoutException {
         return switch (state) {
-            case RequestState.Unused(long height) -> {
-                services.reads().shown(height);
+            case RequestState.Unused(long height) ->
                 throw Problem.NOT_FOUND
                         .because("the key was unused at height %d. A request that is on its way may still use it"
                                 .formatted(height))
                         .with("height", Json.object().numberNode(height));
-            }
             case RequestState.Traced(Optional<TransactionKey> transaction) -> {
                 transaction.ifPresent(ran -> call.grant().requireAccount(ran.origin()));
                 throw transaction
@@ -103,8 +101,6 @@ record KeyReport(GatewayServices services, ApiCall call, KeyVoucher voucher) {
     private Map<TransactionKey, Receipts.Proven> show(List<KeyOutcome> outcomes, boolean withProofs)
             throws InterruptedException, TimeoutException {
         outcomes.forEach(outcome -> outcome.key().ifPresent(key -> call.grant().requireAccount(key.origin())));
-        services.reads()
-                .shown(outcomes.stream().mapToLong(KeyJson::heightOf).max().orElse(0));
         return services.receipts()
                 .of(
                         outcomes.stream()

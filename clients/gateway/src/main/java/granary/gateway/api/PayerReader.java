@@ -93,11 +93,11 @@ final class PayerReader {
                 .map(each -> each.timeLeft.get())
                 .max(Duration::compareTo)
                 .orElseThrow();
-        reader.raiseFloor(client.floor());
+        reader.raiseFloor(client.seen());
         Map<Long, Account> found = finder.find(
                 batch.stream().flatMap(each -> each.numbers.stream()).toList(), PaymentKeys.within(longest));
         // A mistake that these accounts show is judged against the key log at this floor.
-        client.raiseFloor(reader.floor());
+        client.raiseFloor(reader.seen());
         return found;
     }
 

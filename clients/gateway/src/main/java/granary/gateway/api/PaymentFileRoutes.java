@@ -118,7 +118,6 @@ public record PaymentFileRoutes(
                         Clock.system(ZoneId.systemDefault()),
                         call::timeLeft)
                 .pay(file);
-        services.reads().shown(report.height());
         if (!report.isFinal()) {
             call.markUnknown();
         }
@@ -127,31 +126,29 @@ public record PaymentFileRoutes(
 
     private void message(ApiCall call) {
         MessageState found = enquiry(call).message(call.nameInPath("message_id"));
-        answerIfUsed(call, found.state(), shown(found.toJson(), found.height()), "no file has used this MsgId");
+        answerIfUsed(call, found.state(), tree(found.toJson()), "no file has used this MsgId");
     }
 
     private void payment(ApiCall call) {
         EndToEndState found = enquiry(call).payment(call.pathNumber("number"), call.nameInPath("end_to_end_id"));
-        answerIfUsed(call, found.state(), shown(found.toJson(), found.height()), "no file has paid this EndToEndId");
+        answerIfUsed(call, found.state(), tree(found.toJson()), "no file has paid this EndToEndId");
     }
 
     private void cancelMessage(ApiCall call) {
         MessageState found = enquiry(call).cancelMessage(call.nameInPath("message_id"));
-        answerIfCancelled(call, found.showsCancellation(), "file", shown(found.toJson(), found.height()));
+        answerIfCancelled(call, found.showsCancellation(), "file", tree(found.toJson()));
     }
 
     private void cancelPayment(ApiCall call) {
         EndToEndState found = enquiry(call).cancelPayment(call.pathNumber("number"), call.nameInPath("end_to_end_id"));
-        answerIfCancelled(
-                call, found.state() == KeyState.CANCELLED, "end_to_end", shown(found.toJson(), found.height()));
+        answerIfCancelled(call, found.state() == KeyState.CANCELLED, "end_to_end", tree(found.toJson()));
     }
 
     private FileEnquiry enquiry(ApiCall call) {
         return new FileEnquiry(log, ibans.get(), new TokenMandate(call), call::timeLeft);
     }
 
-    private JsonNode shown(Map<String, Object> found, long height) {
-        services.reads().shown(height);
+    private static JsonNode tree(Map<String, Object> found) {
         return JsonMapper.shared().valueToTree(found);
     }
 

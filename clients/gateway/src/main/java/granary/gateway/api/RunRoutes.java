@@ -19,11 +19,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class RunRoutes implements RouteGroup {
     private static final String RUN = "/v1/runs/{name}";
 
-    private final GatewayServices services;
     private final PaymentRuns runs;
 
     public RunRoutes(GatewayServices services) {
-        this.services = services;
         runs = new PaymentRuns(services.keys().of(KeyLog.RUNS), Duration.ZERO);
     }
 
@@ -37,7 +35,7 @@ public final class RunRoutes implements RouteGroup {
     private void status(ApiCall call) {
         call.grant().requireEveryAccount();
         RunStatus status = runs.within(call.timeLeft()).status(call.path("name", PaymentRuns::requireName));
-        JsonNode json = shown(status);
+        JsonNode json = toJson(status);
         if (status.state() == RunStatus.State.UNUSED) {
             throw Problem.NOT_FOUND.because("no run has this name").with("height", json.get("height"));
         }
@@ -50,15 +48,14 @@ public final class RunRoutes implements RouteGroup {
         RunStatus status = runs.within(call.timeLeft()).cancel(call.path("name", PaymentRuns::requireName), notes -> {
             call.logSignatures(notes.stream().map(Transaction::key).toList());
         });
-        JsonNode json = shown(status);
+        JsonNode json = toJson(status);
         if (status.hadFinished()) {
             throw Problem.KEY_USED.because("the run had nothing left to pay").with("run", json);
         }
         call.answer(json);
     }
 
-    private JsonNode shown(RunStatus status) {
-        services.reads().shown(status.height());
+    private static JsonNode toJson(RunStatus status) {
         return JsonMapper.shared().valueToTree(status.fields());
     }
 }

@@ -83,7 +83,6 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
                         call,
                         left -> catalogues(members, left),
                         all -> heights(all).getMin());
-        services.reads().shown(heights(readings).getMax());
         ObjectNode json = Json.object();
         ArrayNode all = json.putArray("assets");
         ArrayNode catalogues = json.putArray("catalogues");

@@ -58,7 +58,7 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
     private Answer shown(CompletableFuture<Answer> question) {
         Answer answer = question.join();
         if (answer instanceof Answer.Saved saved) {
-            services.reads().shown(saved.receipt().seal().height());
+            services.reads().shown(saved.receipt().seal());
         }
         return answer;
     }

@@ -64,9 +64,7 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
         call.answer(new NetworkJson(monitor.epoch()).of(layers, monitor.chain()));
         // The floor is raised after the answer is built, since its seal may be newer than any read before. The answer
         // has not been sent yet.
-        monitor.chain()
-                .newestSeal()
-                .ifPresent(shown -> services.reads().shown(shown.seal().height()));
+        monitor.chain().newestSeal().ifPresent(shown -> services.reads().shown(shown.seal()));
     }
 
     private void blocks(ApiCall call) throws InterruptedException, TimeoutException {
@@ -101,7 +99,7 @@ public record ConsoleRoutes(GatewayServices services, OnDemandMonitor onDemand) 
 
     private void journey(ApiCall call) throws InterruptedException, TimeoutException {
         Receipt receipt = receipt(call, TransactionRoutes.keyIn(call));
-        services.reads().shown(receipt.seal().height());
+        services.reads().shown(receipt.seal());
         NetworkMonitor monitor = onDemand.monitor();
         call.answer(json(monitor).journey(monitor.explorer().journey(receipt)));
     }

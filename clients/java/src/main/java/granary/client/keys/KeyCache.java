@@ -4,6 +4,7 @@ import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.port.Disk;
@@ -16,33 +17,29 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A local copy of one key log, by key. An instance never forgets: after any failure it stays broken, and is replaced by
+ * A local copy of the start of one key log, by key, with the Merkle frontier of exactly the uses that it holds. It takes only
+ * a page that continues that frontier, so each page proves the whole cache.
+ *
+ * <p>An instance never forgets: after any failure it stays broken, and is replaced by
  * another with a cursor of its own. So a cursor is never paired with a store that has less.
  */
 final class KeyCache implements AutoCloseable {
     /** It is shorter than any payment key. */
-    private static final Bytes CURSOR = Bytes.wrap(new byte[] {'c'});
+    private static final Bytes FRONTIER = Bytes.wrap(new byte[] {'f'});
 
-    private static final Bytes REACH = Bytes.wrap(new byte[] {'r'});
-
-    /** The last use that may have been added. Pages are stored before the cursor moves, so it may lie beyond that. */
-    record Reach(long index, KeyUse use) {}
+    /** A page with its rows, which any thread may prepare. */
+    record Prepared(KeyLogReading page, MerkleFrontier after, List<Disk.Entry> rows) {}
 
     private final CacheStore store;
-    private volatile Optional<Reach> reach;
-    private volatile KeyCursor cursor;
+    private volatile MerkleFrontier frontier;
+    private volatile KeyCursor cursor = KeyCursor.UNPROVEN;
     private volatile @Nullable RuntimeException failure;
 
     KeyCache(Path folder) {
         store = new CacheStore(folder);
         try {
-            byte[] stored = store.get(CURSOR.array());
-            cursor = stored == null
-                    ? KeyCursor.unproven(0)
-                    : KeyCursor.unproven(LayoutReader.decode(stored, LayoutReader::i64));
-            reach = Optional.ofNullable(store.get(REACH.array()))
-                    .map(bytes -> LayoutReader.decode(bytes, in -> new Reach(in.i64(), KeyUse.read(in))))
-                    .filter(last -> last.index() >= cursor.size() - 1);
+            byte[] stored = store.get(FRONTIER.array());
+            frontier = stored == null ? MerkleFrontier.EMPTY : LayoutReader.decode(stored, MerkleFrontier::read);
         } catch (RuntimeException e) {
             store.close();
             throw e;
@@ -62,9 +59,9 @@ final class KeyCache implements AutoCloseable {
         }
     }
 
-    /** If this is empty, nothing ties what the store may hold to any ledger. */
-    Optional<Reach> reach() {
-        return reach;
+    /** If this is 0, nothing ties what the store may hold to any ledger. */
+    long size() {
+        return frontier.size();
     }
 
     /** Throws what a look-up has failed with, if any has. */
@@ -75,14 +72,11 @@ final class KeyCache implements AutoCloseable {
         }
     }
 
-    /** Pages may be added in any order and at once, since a use is true wherever the cursor stands. */
-    void add(KeyLogReading page) {
-        List<KeyUse> uses = page.uses();
-        if (!uses.isEmpty()) {
-            extendTo(new Reach(page.from() + uses.size() - 1, uses.getLast()));
-        }
-        var rows = new ArrayList<Disk.Entry>(uses.size());
-        for (KeyUse use : uses) {
+    static Prepared prepare(KeyLogReading page) {
+        MerkleFrontier after = page.frontierAt(page.end());
+        var rows = new ArrayList<Disk.Entry>(page.uses().size() + 1);
+        rows.add(new Disk.Entry(FRONTIER, Bytes.wrap(after.encode())));
+        for (KeyUse use : page.uses()) {
             Bytes value = Bytes.wrap(use.encode());
             use.keys()
                     .forEach(key -> rows.add(new Disk.Entry(
@@ -90,28 +84,31 @@ final class KeyCache implements AutoCloseable {
         }
         rows.sort((left, right) ->
                 Arrays.compareUnsigned(left.key().array(), right.key().array()));
-        store.put(rows);
+        return new Prepared(page, after, rows);
+    }
+
+    /** Adds a page that reaches the cache's end. Throws if the cache is not the start of that page's log. */
+    void add(Prepared next) {
+        if (!next.page().frontierAt(size()).equals(frontier)) {
+            throw notOfThisLog();
+        }
+        if (next.after().size() > size()) {
+            store.put(next.rows());
+            frontier = next.after();
+        }
+    }
+
+    static IllegalStateException notOfThisLog() {
+        return new IllegalStateException("it holds uses that the ledger's log does not, and is read anew");
     }
 
     /** All that the new cursor covers must have been added. */
     void advance(KeyCursor next) {
-        store.put(List.of(new Disk.Entry(
-                CURSOR, Bytes.wrap(new LayoutWriter(8).i64(next.size()).toArray()))));
         cursor = next;
     }
 
     @Override
     public void close() {
         store.close();
-    }
-
-    private synchronized void extendTo(Reach next) {
-        if (reach.filter(last -> last.index() >= next.index()).isEmpty()) {
-            store.put(List.of(new Disk.Entry(
-                    REACH,
-                    Bytes.wrap(
-                            new LayoutWriter().i64(next.index()).put(next.use()).toArray()))));
-            reach = Optional.of(next);
-        }
     }
 }

@@ -20,6 +20,11 @@ public interface KeyLedger {
 
     CompletableFuture<Long> raiseFloorToPresent(Duration timeout);
 
+    /** Whether no handover has ruled out the seal of a page that {@link #keyLog} has given. */
+    default boolean stands(long epoch, long height, long timeMillis) {
+        return true;
+    }
+
     /** Returns the most weight that the client sends ahead of its receipts. */
     default int mostInFlight() {
         return Block.STANDARD_WEIGHT;
@@ -36,6 +41,11 @@ public interface KeyLedger {
             @Override
             public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
                 client.submit(transaction, timeout, listener);
+            }
+
+            @Override
+            public boolean stands(long epoch, long height, long timeMillis) {
+                return client.epoch().isWithin(epoch, height, timeMillis);
             }
 
             @Override

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a {@link KeyCache} up with its log, on a thread of its own, and rebuilds one that is damaged. */
+/** Keeps a {@link KeyCache} up with its log, on a thread of its own, and rebuilds one that is damaged or is not of that log. */
 final class KeyLogFollower implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyLogFollower.class);
 
@@ -44,6 +44,8 @@ final class KeyLogFollower implements AutoCloseable {
     private final Thread thread;
 
     /** Whether views are held back until the log has {@link PaymentKeys#UPGRADED}. */
+    private final boolean needsUpgrade;
+
     private volatile boolean gated;
 
     /** Wakes the thread, for a caller that needs a later view or for the long poll's answer. */
@@ -59,18 +61,10 @@ final class KeyLogFollower implements AutoCloseable {
 
     /** The latest view, if the cache has the whole log, and a future that completes when another takes its place. */
     private record Published(
-            @Nullable KeyView view, boolean gated, long provenNanos, CompletableFuture<Void> replaced) {
-        Optional<KeyView> usable() {
-            return fresh().filter(_ -> !gated);
-        }
-
-        Optional<KeyView> fresh() {
-            return Optional.ofNullable(view).filter(_ -> System.nanoTime() - provenNanos < STALE_AFTER.toNanos());
-        }
-    }
+            @Nullable KeyView view, boolean gated, long provenNanos, CompletableFuture<Void> replaced) {}
 
     KeyLogFollower(KeyLedger ledger, Claimant claimant, CacheFolder folder, boolean gated) {
-        this.gated = gated;
+        needsUpgrade = gated;
         this.ledger = ledger;
         this.claimant = claimant;
         this.folder = folder;
@@ -80,19 +74,28 @@ final class KeyLogFollower implements AutoCloseable {
 
     KeyProgress progress() {
         Published now = published;
-        boolean current = now.fresh().isPresent();
+        boolean current = fresh(now).isPresent();
         return new KeyProgress(current && !now.gated(), current && now.gated(), read, Math.max(read, size));
     }
 
     Optional<KeyView> latest() {
-        return published.usable();
+        return usable(published);
+    }
+
+    private Optional<KeyView> usable(Published now) {
+        return fresh(now).filter(_ -> !now.gated());
+    }
+
+    private Optional<KeyView> fresh(Published now) {
+        return Optional.ofNullable(now.view())
+                .filter(view -> System.nanoTime() - now.provenNanos() < STALE_AFTER.toNanos() && view.standsIn(ledger));
     }
 
     /** Waits for a view that will do, and has the log polled without pause meanwhile. */
     Optional<KeyView> await(Predicate<KeyView> willDo, Supplier<Duration> timeLeft) {
         while (true) {
             Published now = published;
-            Optional<KeyView> found = now.usable().filter(willDo);
+            Optional<KeyView> found = usable(now).filter(willDo);
             long nanos = TimeUnit.NANOSECONDS.convert(timeLeft.get());
             if (found.isPresent() || nanos <= 0 || closed || progress().awaitsUpgrade()) {
                 return found;
@@ -138,7 +141,7 @@ final class KeyLogFollower implements AutoCloseable {
     private KeyCache openOrRebuild() {
         try {
             KeyCache cache = new KeyCache(folder.path());
-            if (cache.reach().isPresent()) {
+            if (cache.size() > 0) {
                 return cache;
             }
             cache.close();
@@ -196,16 +199,20 @@ final class KeyLogFollower implements AutoCloseable {
     }
 
     private void follow(KeyCache cache) {
-        read = cache.cursor().size();
+        gated = needsUpgrade;
+        read = cache.size();
         size = 0;
         longPoll = null;
+        boolean wasAnswered = false;
         try {
             while (!closed) {
                 cache.requireIntact();
                 try {
-                    step(cache);
+                    step(cache, wasAnswered ? nextPage(cache.size()) : firstPage(cache));
+                    wasAnswered = true;
                 } catch (CompletionException _) {
                     // No executor answered in time. The view goes stale, and callers are told.
+                    wasAnswered = false;
                     pause(PAUSE_AFTER_NOTHING);
                 }
             }
@@ -216,21 +223,18 @@ final class KeyLogFollower implements AutoCloseable {
         }
     }
 
-    private void step(KeyCache cache) throws InterruptedException {
-        KeyLogReading first = cache.cursor().height() < 0
-                ? firstPage(cache)
-                : nextPage(cache.cursor().size());
+    private void step(KeyCache cache, KeyLogReading first) {
         long provenNanos = System.nanoTime();
-        size = Math.max(size, first.size());
-        cache.add(first);
-        long next = first.from() + first.uses().size();
+        size = first.size();
+        add(cache, KeyCache.prepare(first));
         // Each later page is under a seal at or above the first one's, so it is whole up to that one's size.
-        LongStream.iterate(next, from -> from < first.size(), from -> from + KeyLogReading.PAGE)
+        LongStream.iterate(first.end(), from -> from < first.size(), from -> from + KeyLogReading.PAGE)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(PAGES_AT_ONCE, from -> load(cache, from, first.size())))
-                .forEachOrdered(end -> advance(cache, end, cache.cursor()));
-        if (first.height() > cache.cursor().height()) {
-            advance(cache, first.size(), new KeyCursor(first.size(), first.height(), first.timeMillis()));
+                .gather(Gatherers.mapConcurrent(PAGES_AT_ONCE, from -> load(from, first.size())))
+                .forEachOrdered(page -> add(cache, page));
+        var through = new KeyCursor(first.epoch(), first.height(), first.timeMillis());
+        if (through.seen().isAfter(cache.cursor().seen())) {
+            cache.advance(through);
         } else if (wanted) {
             pause(PAUSE_AFTER_NOTHING);
         }
@@ -238,18 +242,13 @@ final class KeyLogFollower implements AutoCloseable {
         publish(new KeyView(cache), provenNanos);
     }
 
-    /** A cache is of this ledger if the log has the last use that it may hold, which names its block and its place there. */
+    /** A cache that has just been opened, or whose last read went unanswered, may be longer than the log. */
     private KeyLogReading firstPage(KeyCache cache) throws InterruptedException {
-        if (cache.reach().isPresent()) {
-            KeyCache.Reach reach = cache.reach().get();
-            KeyLogReading page = pageWith(reach.index())
-                    .filter(found -> found.uses().indexOf(reach.use()) == 0)
-                    .orElseThrow(() -> new IllegalStateException("it was read from another copy of this ledger"));
-            if (page.from() <= cache.cursor().size()) {
-                return page;
-            }
-        }
-        return nextPage(cache.cursor().size());
+        return cache.size() == 0
+                ? nextPage(0)
+                : pageWith(cache.size() - 1)
+                        .filter(page -> !page.uses().isEmpty())
+                        .orElseThrow(KeyCache::notOfThisLog);
     }
 
     /** An executor says nothing of an index beyond its log, but it may only lag. The log's size at the present tells. */
@@ -266,19 +265,17 @@ final class KeyLogFollower implements AutoCloseable {
         return beyond ? Optional.empty() : Optional.of(interruptibly(ask(index, Duration.ZERO)));
     }
 
-    private long load(KeyCache cache, long from, long until) {
+    private KeyCache.Prepared load(long from, long until) {
         KeyLogReading page = ask(from, Duration.ZERO).join();
-        long end = from + page.uses().size();
-        if (end < Math.min(until, from + KeyLogReading.PAGE)) {
+        if (page.end() < Math.min(until, from + KeyLogReading.PAGE)) {
             throw new CompletionException("a page is older than the one before it", null);
         }
-        cache.add(page);
-        return end;
+        return KeyCache.prepare(page);
     }
 
-    private void advance(KeyCache cache, long end, KeyCursor through) {
-        read = Math.max(end, cache.cursor().size());
-        cache.advance(new KeyCursor(read, through.height(), through.timeMillis()));
+    private void add(KeyCache cache, KeyCache.Prepared page) {
+        cache.add(page);
+        read = cache.size();
     }
 
     /** A long poll stays open while a caller that cannot wait for it is served by a short one. */
@@ -287,7 +284,10 @@ final class KeyLogFollower implements AutoCloseable {
             CompletableFuture<KeyLogReading> poll = longPoll;
             if (poll != null && poll.isDone()) {
                 longPoll = null;
-                return poll.join();
+                KeyLogReading page = poll.join();
+                if (page.end() >= from) {
+                    return page;
+                }
             } else if (wanted || published.view() == null) {
                 wanted = false;
                 return interruptibly(ask(from, Duration.ZERO));

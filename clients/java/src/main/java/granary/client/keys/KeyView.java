@@ -37,6 +37,15 @@ public final class KeyView {
         }
     }
 
+    /** Whether this view is of a later block. After a handover that has ruled the other's seal out, its height may be lower. */
+    public boolean isAfter(KeyView other) {
+        return cursor.seen().isAfter(other.cursor.seen());
+    }
+
+    boolean standsIn(KeyLedger ledger) {
+        return ledger.stands(cursor.epoch(), cursor.height(), cursor.timeMillis());
+    }
+
     public long height() {
         return cursor.height();
     }

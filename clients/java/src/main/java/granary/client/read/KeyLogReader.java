@@ -110,7 +110,13 @@ public final class KeyLogReader {
             Seal seal = proven.seal();
             floor.raise(seal.height());
             sizes.merge(log, proven.size(), Math::max);
-            return new KeyLogReading(from, proven.uses(), proven.size(), seal.height(), seal.timeMillis());
+            return new KeyLogReading(
+                    proven.before(),
+                    proven.uses(),
+                    proven.size(),
+                    verifier.epoch().number(),
+                    seal.height(),
+                    seal.timeMillis());
         }
     }
 }

@@ -7,11 +7,13 @@ import granary.client.answer.Answer;
 import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.keys.log.PackedUses;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.OutcomeProof;
@@ -42,6 +44,8 @@ final class FakeKeyLedger implements KeyLedger {
     private long height = 1;
     private long timeMillis = 1_800_000_000_000L;
     private long floor;
+    private long epoch;
+    private long openingHeight;
     private final List<Long> askedFrom = new CopyOnWriteArrayList<>();
     private final CountDownLatch failed = new CountDownLatch(1);
     private final Queue<RuntimeException> thrown = new ConcurrentLinkedQueue<>();
@@ -83,6 +87,26 @@ final class FakeKeyLedger implements KeyLedger {
         floor = height;
         lagging = false;
         return CompletableFuture.completedFuture(floor);
+    }
+
+    @Override
+    public synchronized boolean stands(long ofEpoch, long atHeight, long atMillis) {
+        return ofEpoch == epoch || atHeight < openingHeight;
+    }
+
+    /** Begins an epoch just above the last use that is kept, in which another process uses these keys at once. */
+    synchronized void handOver(int usesKept, List<PaymentKey> usedNext) {
+        log.subList(usesKept, log.size()).clear();
+        epoch++;
+        openingHeight = log.getLast().height() + 1;
+        height = openingHeight;
+        fill(usedNext);
+    }
+
+    /** Exchanges the key of one use, and leaves all later ones as they are. */
+    synchronized void replace(int index, PaymentKey key) {
+        fill(List.of(key));
+        log.set(index, log.removeLast());
     }
 
     /** Serves the log without its last use, until a floor rules that out. */
@@ -163,7 +187,8 @@ final class FakeKeyLedger implements KeyLedger {
         int size = log.size() - (lagging ? 1 : 0);
         int end = Math.min(size, (from / KeyLogReading.PAGE + 1) * KeyLogReading.PAGE);
         timeMillis++;
-        return new KeyLogReading(from, List.copyOf(log.subList(from, end)), size, ++height, timeMillis);
+        MerkleFrontier before = PackedUses.of(log.subList(0, from)).appendTo(MerkleFrontier.EMPTY);
+        return new KeyLogReading(before, log.subList(from, end), size, epoch, ++height, timeMillis);
     }
 
     private void run(Transaction transaction, CompletableFuture<Answer> answer) {

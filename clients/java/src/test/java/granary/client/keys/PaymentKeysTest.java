@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class PaymentKeysTest {
@@ -183,6 +184,56 @@ class PaymentKeysTest {
 
         try (var payer = open("cache")) {
             assertThat(payer.view(patience()).find(keys(0, 1).getFirst())).isEmpty();
+        }
+    }
+
+    /** B2450. The new log is shorter than the cache, as long, or longer. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 20})
+    void aRunningPayerForgetsWhatAHandoverRulesOutAndMissesNothingAfterIt(int usedNext) {
+        ledger.fill(keys(0, 10));
+        try (var payer = open("cache")) {
+            payer.view(patience());
+            List<PaymentKey> next = keys(100, 100 + usedNext);
+
+            ledger.handOver(5, next);
+
+            KeyView view = payer.viewNow(patience());
+            assertThat(keys(0, 5)).allMatch(key -> view.find(key).isPresent());
+            assertThat(keys(5, 10)).noneMatch(key -> view.find(key).isPresent());
+            assertThat(next)
+                    .allSatisfy(key -> assertThat(List.of(pay(payer, key))).isEqualTo(ledger.usesOf(key)));
+        }
+    }
+
+    /** B2450. */
+    @Test
+    void aCacheWhoseLastUseIsTrueHidesNoEarlierKey() {
+        ledger.fill(keys(0, 10));
+        try (var payer = open("cache")) {
+            payer.view(patience());
+        }
+        ledger.replace(4, INVOICE);
+
+        try (var payer = open("cache")) {
+            pay(payer, INVOICE);
+        }
+        assertThat(ledger.usesOf(INVOICE)).hasSize(1);
+    }
+
+    /** B2451. */
+    @Test
+    void aViewComesDownFromAHeightThatAHandoverRulesOut() {
+        ledger.fill(keys(0, 1));
+        IntStream.range(0, 1_000_000).forEach(_ -> ledger.pass(Duration.ZERO));
+        try (var payer = open("cache")) {
+            KeyView forged = payer.view(patience());
+
+            ledger.handOver(1, List.of());
+
+            KeyView view = payer.viewNow(patience());
+            assertThat(view.height()).isLessThan(forged.height());
+            assertThat(view.isAfter(forged)).isTrue();
         }
     }
 

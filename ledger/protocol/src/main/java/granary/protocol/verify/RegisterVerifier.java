@@ -37,7 +37,7 @@ public final class RegisterVerifier {
             return new Rejected<>(Fault.FALSE_ENTRIES);
         }
         try {
-            return new Verified<>(new ProvenUses(page.uses().decode(), frontier.size(), seal.value()));
+            return new Verified<>(new ProvenUses(page.before(), page.uses().decode(), frontier.size(), seal.value()));
         } catch (MalformedException e) {
             return new Rejected<>(Fault.MALFORMED);
         }

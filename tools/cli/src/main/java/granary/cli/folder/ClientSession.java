@@ -2,6 +2,7 @@ package granary.cli.folder;
 
 import granary.cli.terminal.CommandDeadline;
 import granary.client.GranaryClient;
+import granary.client.SeenHeight;
 import granary.client.answer.Answer;
 import granary.client.keys.KeyProgress;
 import granary.client.keys.PaymentKeys;
@@ -54,7 +55,7 @@ public final class ClientSession implements AutoCloseable {
     private final RememberedFloor floor;
     private final ClientRuntime runtime;
     private final Map<KeyLog, PaymentKeys> keyLogs = new EnumMap<>(KeyLog.class);
-    private long floorHeight;
+    private SeenHeight remembered;
     private boolean warned;
 
     /** A command's reads reflect what was saved when it began, so it finds the present only once. */
@@ -77,8 +78,8 @@ public final class ClientSession implements AutoCloseable {
         this.ledger = ledger;
         this.member = member;
         verifier = ledger.verifier();
-        floor = new RememberedFloor(ledger.dir());
-        floorHeight = floor.height();
+        floor = RememberedFloor.of(ledger);
+        remembered = floor.seen();
         runtime = new ClientRuntime(2);
     }
 
@@ -134,7 +135,7 @@ public final class ClientSession implements AutoCloseable {
         Optional<T> answer = floorIsPresent
                 ? askOnce(timeLeft.get(), (client, left) -> query.send(client.atFloor(), left))
                 : Optional.empty();
-        answer.ifPresentOrElse(_ -> remember(highestSeen()), this::requireCurrentRelease);
+        answer.ifPresentOrElse(_ -> remember(latestSeen().height()), this::requireCurrentRelease);
         return answer;
     }
 
@@ -230,11 +231,14 @@ public final class ClientSession implements AutoCloseable {
         }
     }
 
+    /** Stores a height that one of this session's clients has seen, as far as no handover has ruled it out since. */
     public synchronized void remember(long height) {
-        if (height > floorHeight) {
-            floor.raise(height);
-            floorHeight = height;
-            raiseClients(height);
+        SeenHeight latest = latestSeen();
+        var shown = new SeenHeight(latest.epoch(), Math.min(height, latest.height()));
+        if (shown.isAfter(remembered)) {
+            shareFloor();
+            floor.raise(shown);
+            remembered = shown;
         }
     }
 
@@ -243,7 +247,6 @@ public final class ClientSession implements AutoCloseable {
         try {
             remember(height);
         } catch (SetupException e) {
-            client().raiseFloor(height);
             if (!warned) {
                 warn.accept("granary: " + e.getMessage() + ". A later balance may be older than these transactions.");
             }
@@ -259,12 +262,13 @@ public final class ClientSession implements AutoCloseable {
 
     private boolean raiseFloorToPresent(Duration timeout) {
         Optional<Long> present = askOnce(timeout, GranaryClient::raiseFloorToPresent);
-        present.ifPresent(this::raiseClients);
+        present.ifPresent(_ -> shareFloor());
         return present.isPresent();
     }
 
-    private synchronized void raiseClients(long height) {
-        clients().forEach(client -> client.raiseFloor(height));
+    private synchronized void shareFloor() {
+        SeenHeight latest = latestSeen();
+        clients().forEach(client -> client.raiseFloor(latest));
     }
 
     private <T> Optional<T> askOnce(Duration timeout, Query<T> query) {
@@ -308,8 +312,8 @@ public final class ClientSession implements AutoCloseable {
         return nearby;
     }
 
-    private synchronized long highestSeen() {
-        return clients().mapToLong(GranaryClient::floor).max().orElse(0);
+    private synchronized SeenHeight latestSeen() {
+        return clients().map(GranaryClient::seen).reduce(remembered, (one, other) -> other.isAfter(one) ? other : one);
     }
 
     private Stream<GranaryClient> clients() {
@@ -318,7 +322,7 @@ public final class ClientSession implements AutoCloseable {
 
     private GranaryClient connect(Predicate<NodeId> dialed) {
         var client = GranaryClient.connect(runtime, ledger.directorySource(), member, ledger.clientKey(member), dialed);
-        client.raiseFloor(Math.max(floorHeight, highestSeen()));
+        client.raiseFloor(latestSeen());
         return client;
     }
 }

@@ -8,6 +8,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.RememberedFloor;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.CommonOptions;
+import granary.client.SeenHeight;
 import granary.client.answer.Answer;
 import granary.client.file.ReceiptFile;
 import granary.protocol.genesis.Timing;
@@ -42,7 +43,7 @@ record OrderSubmitter(
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
-            remember(saved.height());
+            remember(saved);
             // A conflict that was never ordered has no place, and its receipt is that of the rival.
             (saved.proof().isOwn() ? json : json.putObject("rival"))
                     .put("height", saved.height())
@@ -142,9 +143,10 @@ record OrderSubmitter(
     }
 
     /** The outcome is final whatever happens to the floor, so a failure here must not look like a failed transaction. */
-    private void remember(long height) {
+    private void remember(Answer.Saved saved) {
         try {
-            new RememberedFloor(ledger.dir()).raise(height);
+            RememberedFloor.of(ledger)
+                    .raise(new SeenHeight(saved.receipt().seal().epoch(), saved.height()));
         } catch (SetupException e) {
             common.progress("granary: " + e.getMessage() + ". A later balance may be older than this transaction.");
         }

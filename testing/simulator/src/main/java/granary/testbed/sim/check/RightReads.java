@@ -2,7 +2,9 @@ package granary.testbed.sim.check;
 
 import granary.client.answer.KeyLogReading;
 import granary.client.answer.RecordReading;
+import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.keys.log.KeyUse;
+import granary.protocol.keys.log.PackedUses;
 import granary.protocol.register.Account;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
@@ -72,7 +74,9 @@ public final class RightReads {
                 .limit(KeyLogReading.PAGE - from % KeyLogReading.PAGE)
                 .toList();
         long timeMillis = roots.at(reading.height()).orElseThrow().timeMillis();
-        same(reader, what, reading, new KeyLogReading(from, page, all.size(), reading.height(), timeMillis));
+        MerkleFrontier before = PackedUses.of(all.stream().limit(from).toList()).appendTo(MerkleFrontier.EMPTY);
+        long epoch = verifier.get().epoch().ofHeight(reading.height()).number();
+        same(reader, what, reading, new KeyLogReading(before, page, all.size(), epoch, reading.height(), timeMillis));
         same(reader, what + " being fresh", reading.height() >= reader.floorHeight() && from <= all.size(), true);
     }
 
