@@ -316,6 +316,41 @@ class FollowIT extends GatewayFixture {
         }
     }
 
+    /** B2452. The edits stand for what seals that the handover rules out have left in the tables. */
+    @Test
+    void aRunningFollowerComparesItsTableWithTheLedgerInEachEpoch() throws Exception {
+        postgres.query("postgres", "CREATE DATABASE epochs");
+        String follow = "follow " + postgres.url("epochs") + " --member 20";
+        gateway.signed(TRANSFERS, transfer(19, 20, "1")).ok();
+        terminal.run("%s --catch-up", follow).done();
+        postgres.query("epochs", "UPDATE granary_feeds SET height = 1e12, complete_until = now() + interval '1 year'");
+        terminal.run("%s --catch-up", follow).done();
+        assertThat(postgres.query(
+                        "epochs",
+                        "SELECT height < 1e12 AND complete_until < now() + interval '1 day' FROM granary_feeds"))
+                .containsExactly("t");
+
+        String until = "SELECT complete_until::text FROM granary_feeds";
+        List<String> before = postgres.query("epochs", until);
+        Process follower = terminal.start(follow);
+        try {
+            while (follower.isAlive() && postgres.query("epochs", until).equals(before)) {
+                pause();
+            }
+            postgres.query("epochs", "UPDATE granary_entries SET body_hash = sha256(body_hash)");
+            terminal.offline("amend --rekey-member 21").done();
+
+            assertThat(follower.waitFor(Duration.ofSeconds(90)))
+                    .as("the follower has ended")
+                    .isTrue();
+            assertThat(follower.exitValue()).isEqualTo(ExitCode.BAD_INPUT);
+            assertThat(postgres.query("epochs", "SELECT complete_until = 'epoch' FROM granary_feeds"))
+                    .containsExactly("t");
+        } finally {
+            follower.destroyForcibly();
+        }
+    }
+
     /** B2267. */
     @Test
     void aFollowerWhoseKeyWasReplacedEndsSoThatItIsStartedWithTheNewOne() throws Exception {

@@ -3,14 +3,12 @@ package granary.backoffice.sql;
 import granary.client.GranaryClient;
 import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;
-import granary.protocol.state.Entry;
 import granary.protocol.statement.FeedPage;
 import granary.runtime.SetupException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -24,7 +22,10 @@ public final class FeedFollower {
     private final Duration timeout;
     private final int member;
     private final DatabaseUrl url;
-    private final FeedReader reader;
+    private FeedReader reader;
+
+    /** The epoch in which the table was last compared with the ledger, and in which the reader has learnt all that it knows. */
+    private long epoch;
 
     /** Once a page has been stored, or an unfinished table seen, a missing grant or database is no mistake in the URL. */
     private boolean mayBeRestoring;
@@ -60,6 +61,7 @@ public final class FeedFollower {
         this.timeout = timeout;
         this.member = member;
         this.url = url;
+        epoch = client.epoch().number();
         reader = new FeedReader(genesis, client, member, timeout);
     }
 
@@ -71,10 +73,13 @@ public final class FeedFollower {
             tables.prepare();
             tables.checkAll();
             requireSameHistory(tables);
-            // This repeats when the cursor has been moved, or entries have been lost or deleted.
+            // This repeats when the cursor has been moved, entries have been lost or deleted, or an epoch has begun.
             while (!copyFrom(tables.cursor(), tables, observer)) {
                 tables.prepare();
                 tables.checkLast();
+                if (epoch != client.epoch().number()) {
+                    requireSameHistory(tables);
+                }
             }
         } catch (SQLException e) {
             mayBeRestoring |= FeedTables.NO_KEY.equals(e.getSQLState());
@@ -93,24 +98,35 @@ public final class FeedFollower {
         }
     }
 
-    /** A copy of a ledger has the same network, so only the last entry shows whether the table was filled from this one. */
+    /**
+     * Only the last entry shows whether the table was filled from this chain. A copy of a ledger has the same network, and a
+     * handover may have ruled out seals of the epoch before.
+     */
     private void requireSameHistory(FeedTables tables) throws SQLException {
-        long cursor = tables.cursor();
-        if (cursor == 0) {
-            return;
+        if (epoch != client.epoch().number()) {
+            epoch = client.epoch().number();
+            reader = new FeedReader(genesis, client, member, timeout);
         }
+        long cursor = tables.cursor();
+        FeedTables.Completeness claimed = tables.completeness();
         var _ = client.raiseFloorToPresent(timeout).join();
-        List<Entry> entries =
-                client.feed(member, cursor - 1, Duration.ZERO, timeout).join().entries();
-        if (entries.isEmpty() || !tables.has(entries.getFirst())) {
+        FeedPage page = client.feed(member, Math.max(0, cursor - 1), Duration.ZERO, timeout)
+                .join();
+        if (cursor > 0 && (page.size() == 0 || !tables.has(page.entries().getFirst()))) {
+            tables.lower(claimed, new FeedTables.Completeness(0, claimed.height()));
             // The table may have been emptied meanwhile.
             tables.checkLast();
             if (tables.cursor() >= cursor) {
                 throw new SetupException(
-                        ("entry %d of member %d in the database is not this ledger's, and may be from a copy of it."
+                        ("entry %d of member %d in the database is not this ledger's, and may be from a copy of it, or from blocks that a recovery gave up."
                                         + " Use another database, or delete the member's rows from both tables")
                                 .formatted(cursor - 1, member));
             }
+        } else {
+            tables.lower(
+                    claimed,
+                    new FeedTables.Completeness(
+                            page.seal().timeMillis(), page.seal().height()));
         }
     }
 
@@ -118,7 +134,7 @@ public final class FeedFollower {
      * Copies pages from this cursor on. Every page but the last is full, so the pages that are known to exist can be
      * prefetched.
      *
-     * @return true once the observer has ended it, and false if the table's cursor was not where a page began
+     * @return true once the observer has ended it, and false if an epoch has begun or the table's cursor was not where a page began
      */
     private boolean copyFrom(long cursor, FeedTables tables, Observer observer) throws SQLException {
         Deque<CompletableFuture<FeedRows>> ahead = new ArrayDeque<>();
@@ -131,7 +147,7 @@ public final class FeedFollower {
                     next += FeedPage.FULL) {
                 ahead.add(request(next));
             }
-            if (!tables.append(page)) {
+            if (epoch != client.epoch().number() || !tables.append(page)) {
                 return false;
             }
             mayBeRestoring = true;

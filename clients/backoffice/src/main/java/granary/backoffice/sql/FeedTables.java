@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
@@ -63,6 +64,9 @@ final class FeedTables implements AutoCloseable {
             row -> row.entry().transaction().id(),
             row -> "\\x" + row.entry().transaction().bodyHash(),
             row -> row.entry().step());
+
+    /** What a member's row says of the table: until when it is complete, and at which height the ledger shows all of it. */
+    record Completeness(long untilMillis, long height) {}
 
     private final Connection connection;
     private final String network;
@@ -128,6 +132,38 @@ final class FeedTables implements AutoCloseable {
                 }
                 return found.getLong(1);
             }
+        }
+    }
+
+    Completeness completeness() throws SQLException {
+        try (PreparedStatement query =
+                connection.prepareStatement("SELECT complete_until, height FROM granary_feeds WHERE member = ?")) {
+            query.setInt(1, member);
+            try (ResultSet found = query.executeQuery()) {
+                if (!found.next()) {
+                    throw unfinished();
+                }
+                return new Completeness(
+                        found.getObject(1, OffsetDateTime.class).toInstant().toEpochMilli(), found.getLong(2));
+            }
+        }
+    }
+
+    /** Takes back what the row claims beyond what is proven, unless another follower has stored a later page meanwhile. */
+    void lower(Completeness claimed, Completeness proven) throws SQLException {
+        if (claimed.untilMillis() <= proven.untilMillis() && claimed.height() <= proven.height()) {
+            return;
+        }
+        try (PreparedStatement update = connection.prepareStatement("""
+            UPDATE granary_feeds SET complete_until = least(complete_until, ?), height = least(height, ?)
+            WHERE member = ? AND network = ? AND height = ?
+            """)) {
+            update.setObject(1, Instant.ofEpochMilli(proven.untilMillis()).atOffset(ZoneOffset.UTC));
+            update.setLong(2, proven.height());
+            update.setInt(3, member);
+            update.setString(4, network);
+            update.setLong(5, claimed.height());
+            update.executeUpdate();
         }
     }
 

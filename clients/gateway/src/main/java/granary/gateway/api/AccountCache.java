@@ -24,36 +24,39 @@ public final class AccountCache {
 
     private final GranaryClient client;
     private final AccountFinder finder;
-    private final LruCache<Long, AssetId> accounts = new LruCache<>(KEPT);
+    private final EpochCache<Long, AssetId> accounts;
 
     /** All the accounts in one asset share one copy of its id. */
     private final LruCache<AssetId, AssetId> assets = new LruCache<>(ASSETS_KEPT);
 
     public AccountCache(GranaryClient client) {
         this.client = client;
+        accounts = new EpochCache<>(KEPT, () -> client.epoch().number());
         finder = new AccountFinder(client.atFloor());
     }
 
     Optional<AssetId> find(long number) {
-        return accounts.find(number);
+        return accounts.present().find(number);
     }
 
     /** Reads the accounts that are not yet cached. */
     void learn(Collection<Long> numbers, Supplier<Duration> timeout) {
-        finder.read(numbers, number -> find(number).isPresent(), timeout, (account, _) -> keep(account));
+        LruCache<Long, AssetId> known = accounts.present();
+        finder.read(numbers, number -> known.find(number).isPresent(), timeout, (account, _) -> keep(known, account));
     }
 
     /** Reads all these accounts anew, and returns their assets in order. An element is empty if there is no such account. */
     List<Optional<AssetId>> renew(List<Long> numbers, Duration timeout) {
+        LruCache<Long, AssetId> known = accounts.present();
         List<CompletableFuture<AccountReading>> readings =
                 numbers.stream().map(number -> client.account(number, timeout)).toList();
         return readings.stream()
                 .map(CompletableFuture::join)
-                .map(reading -> reading.account().map(this::keep))
+                .map(reading -> reading.account().map(account -> keep(known, account)))
                 .toList();
     }
 
-    private AssetId keep(Account account) {
-        return accounts.keep(account.number(), assets.keep(account.asset(), account.asset(), (first, _) -> first));
+    private AssetId keep(LruCache<Long, AssetId> known, Account account) {
+        return known.keep(account.number(), assets.keep(account.asset(), account.asset(), (first, _) -> first));
     }
 }

@@ -14,11 +14,12 @@ public final class AssetScaleCache {
 
     private final GranaryClient client;
     private final AccountCache accounts;
-    private final LruCache<AssetId, Integer> scales = new LruCache<>(KEPT);
+    private final EpochCache<AssetId, Integer> scales;
 
     public AssetScaleCache(GranaryClient client, AccountCache accounts) {
         this.client = client;
         this.accounts = accounts;
+        scales = new EpochCache<>(KEPT, () -> client.epoch().number());
     }
 
     /** Reads all uncached accounts together, which is far quicker than one at a time. Missing accounts are left out. */
@@ -45,8 +46,9 @@ public final class AssetScaleCache {
 
     /** The asset must have been proven to exist. */
     int scaleOf(AssetId asset, Duration timeout) {
-        return scales.find(asset)
-                .orElseGet(() -> scales.keep(
+        LruCache<AssetId, Integer> known = scales.present();
+        return known.find(asset)
+                .orElseGet(() -> known.keep(
                         asset,
                         client.asset(asset, timeout)
                                 .join()
