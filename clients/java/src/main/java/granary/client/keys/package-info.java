@@ -12,7 +12,7 @@
  *   <li>Only a key's use is final. An attempt that expires or loses a race says nothing, and another is signed.
  *   <li>So whatever a payer decides for good, such as a rejection or a cancellation, it writes under the key as a
  *       {@link granary.client.keys.Note}, and reports whatever then turns out to have used the key.
- *   <li>The cache is the only state. It may lack its latest records, but none from before its cursor.
+ *   <li>The cache is the only state. It may lack its latest records, but every page from the ledger proves all that it has.
  * </ul>
  *
  * <p>An application needs only {@link granary.client.keys.KeyedPayer}. The gateway and the commands build on {@link granary.client.keys.PaymentKeys}, and {@link granary.client.keys.PaymentSecret} turns names into keys.
