@@ -268,6 +268,13 @@ class SettlementIT {
     }
 
     @Test
+    void aRetryThatIsSpeltOtherwiseAndMeetsItsFirstTryIsNoRefusal() {
+        String open = "account open --member 39 --asset UNIT@0 --id " + idAt(0);
+        granary.run(open).done();
+        granary.run(open + " --threshold 1").wasRefusedInDoubt("conflict");
+    }
+
+    @Test
     void signersWhoSignOneFileAtOnceLoseNoSignature() {
         List<String> names = List.of("first", "second", "third");
         names.forEach(name -> granary.offline("key new " + name).done());

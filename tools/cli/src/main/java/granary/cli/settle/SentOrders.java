@@ -3,6 +3,7 @@ package granary.cli.settle;
 import granary.cli.terminal.UserFiles;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -46,15 +47,29 @@ record SentOrders(Path dir) {
                 .order();
     }
 
-    /** Returns the first transaction that this folder made under the order's id, if that was asked to do something else. */
+    /** Returns the first transaction that this folder made under the order's id, if that is known to do something else. */
     Optional<TransactionKey> otherThan(String request, SignedOrder order) {
         TransactionBody body = order.transaction().body();
         return Optional.of(read(firstFile(body.id())))
                 .filter(first -> !first.request().equals(request))
                 .map(first -> first.order().transaction())
                 .filter(first -> first.body().origin() == body.origin()
-                        && !first.body().operations().equals(body.operations()))
+                        && arePaymentsThatDiffer(first.body().operations(), body.operations()))
                 .map(Transaction::key);
+    }
+
+    /**
+     * One request can give different operations, since a try chooses a free account's number, an expiry, a hold's remainder or a
+     * route. A payment's payer, payee and amount are the user's own.
+     */
+    private static boolean arePaymentsThatDiffer(List<Operation> one, List<Operation> other) {
+        return one.getFirst() instanceof Operation.Transfer start
+                && one.getLast() instanceof Operation.Transfer end
+                && other.getFirst() instanceof Operation.Transfer otherStart
+                && other.getLast() instanceof Operation.Transfer otherEnd
+                && (start.from() != otherStart.from()
+                        || start.amount() != otherStart.amount()
+                        || end.to() != otherEnd.to());
     }
 
     private Sent keptOr(Path file, String request, Supplier<SignedOrder> make) {
