@@ -14,12 +14,15 @@ import granary.protocol.chain.Reservations;
 import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Role;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.message.StorageMessage;
+import granary.protocol.state.Attestation;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimMessage;
@@ -104,6 +107,39 @@ class FalseHistoryTest {
                 () -> victim.epoch().number() == 1 && victim.membership().complete());
         ledger.awaitReady();
         world.nodes(layer).get(2).crash();
+        saveInNewestEpoch(ledger);
+    }
+
+    @Test
+    void anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover() {
+        SimNode victim = ledger.execution().getLast();
+        List<SimNode> stolen = List.copyOf(ledger.execution().subList(0, 2));
+        SimNetwork.Rule unaware = world.links().drop(sent -> sent.to().equals(victim));
+        world.runFor(3000);
+        BlockHeader last = ledger.checkers().chain().header(victim.height());
+        var falseRoot = new Attestation(last.height(), last.digest(), last.timeMillis(), Hash.ZERO, Hash.ZERO);
+        List<SimMessage> lies = stolen.stream()
+                .map(thief -> new SimMessage(
+                        thief,
+                        victim,
+                        new ExecutionMessage.Attested(thief.identity().signed(falseRoot)),
+                        0))
+                .toList();
+        ledger.replacing(stolen.stream().map(SimNode::id).toList()).enact();
+        saveInNewestEpoch(ledger);
+        SimNetwork.Rule stillUnaware = world.links()
+                .drop(sent -> sent.to().equals(victim)
+                        && lies.stream().noneMatch(lie -> lie.message().equals(sent.message())));
+        unaware.lift();
+        stolen.forEach(SimNode::markFaulty);
+        lies.forEach(world.links()::inject);
+        world.runUntil(() -> victim.status().state() == NodeStatus.State.HALTED);
+
+        stillUnaware.lift();
+
+        world.pollUntil(
+                () -> "readiness of " + victim.status(), () -> victim.epoch().number() == 1 && victim.isReady());
+        ledger.execution().get(2).crash();
         saveInNewestEpoch(ledger);
     }
 
