@@ -95,7 +95,7 @@ public final class DemoKeys {
     }
 
     /** Signs with each governance key of that epoch that is a demo key. */
-    <D> D signedByAll(Epoch epoch, D draft, BiFunction<D, Signer, D> signing) {
+    public <D> D signedByAll(Epoch epoch, D draft, BiFunction<D, Signer, D> signing) {
         D signed = draft;
         for (int member = 0; member < epoch.members().size(); member++) {
             Signer key = clientIn(epoch, member).orElse(null);

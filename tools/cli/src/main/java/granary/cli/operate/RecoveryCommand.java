@@ -325,6 +325,11 @@ public final class RecoveryCommand extends BaseCommand {
                 common.print(Map.of("error", refusal.get()), "No new epoch has begun: " + refusal.get() + ".");
                 return ExitCode.REFUSED;
             }
+            if (!draft.isEnactedIn(ledger.operator().directory().verifier())) {
+                return refused(
+                        common,
+                        "epoch " + draft.epoch().number() + " has ended without it, by another plan or a charter");
+            }
             long epoch = DirectoryOptions.fetch(ledger).epoch().number();
             common.print(Map.of("epoch", epoch), "The ledger is in epoch " + epoch + ".");
             return ExitCode.DONE;

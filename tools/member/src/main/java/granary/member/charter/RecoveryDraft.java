@@ -96,6 +96,14 @@ public record RecoveryDraft(
                 : plan.adoption().block().amendment().orElseThrow();
     }
 
+    /** Whether the next epoch, which the verifier must know, began with this plan's block. */
+    public boolean isEnactedIn(Verifier later) {
+        return plan != null
+                && later.at(epoch().number() + 1)
+                        .opening()
+                        .equals(plan.adoption().block().header());
+    }
+
     public List<String> changes() {
         return new CharterSummary(epoch(), enacted()).changes();
     }
