@@ -29,6 +29,6 @@ Each of these answers an attack that was found on paper, and each has a planted 
 | A pruned vote, or one from before the last fence, proves no loss | `RollbackCheckTest.liarCannotFenceANodeWithAVoteThatWasPrunedOrForged`, `liarCannotFenceANodeAgainWithAVoteFromBeforeItsLastFence` |
 | A wiped orderer is not ready without the whole chain | `DiskLossTest.wipedNodeVotesOnceItHasTheRecentBlocksButIsNotReadyWithoutTheRest`, `wipingEveryOrdererInTurnErasesNoHistory` |
 | No block runs on a snapshot before its id window is there | `CatchUpTest.noBlockRunsOnASnapshotWhoseIdWindowIsMissing`, `transferResentAfterASnapshotIsNotPaidTwice` |
-| Executors attest every height, checkpoint in one write, and serve a sealed height that they have passed | `AttestationTest.everyHeightIsAttestedAndReportedToTheOtherLayers`; `CatchUpTest.restartAfterAPowerCutReplaysOnlyWhatFollowedTheCheckpoint`, `peersServeOneHeightAlthoughTheyHaveRunPastIt`; `ClientLimitsTest.readIsProvenUnderASealThatArrivesAfterTheLedgerHasRunPastIt` |
+| Executors attest every height, checkpoint in one write, and serve a sealed height that they have passed | `AttestationTest.everyHeightIsAttestedAndReportedToTheOtherLayers`; `CatchUpTest.powerCutAsSoonAsACheckpointIsDurableLosesNoId`, `peersServeOneHeightAlthoughTheyHaveRunPastIt`; `ClientLimitsTest.readIsProvenUnderASealThatArrivesAfterTheLedgerHasRunPastIt` |
 | Back-pressure takes the spare first, and a minority of executors can neither cause it nor lift it | `BackPressureTest.stalledExecutionStopsTheSpareFirstAndTheReservationsAfterIt`, `fourExecutorsThatClaimToBeBehindSlowNobody`, `fourExecutorsThatClaimToBeAheadCannotLiftIt` |
 | Voters enforce back-pressure, and no lane can fill a member's own window | `LyingLeaderBackPressureTest`; `BackPressureTest.aMemberKeepsItsOwnWindowWhenOthersHaveFilledTheSharedOne`, `executorsThatFlatterALeaderCannotMakeItsReservedBatchesFail` |

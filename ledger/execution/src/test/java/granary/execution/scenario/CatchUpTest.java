@@ -62,6 +62,23 @@ class CatchUpTest {
     }
 
     @Test
+    void powerCutAsSoonAsACheckpointIsDurableLosesNoId() {
+        byte[] checkpointKey = {1};
+        layer.setLoad(3);
+        world.allowWaitsOf(20_000);
+        for (int round = 0; round < 3; round++) {
+            byte[] before = stateSyncClient.disk().durableValue(checkpointKey);
+            world.runUntil(() -> !Arrays.equals(before, stateSyncClient.disk().durableValue(checkpointKey)));
+
+            stateSyncClient.cutPower();
+            stateSyncClient.start();
+        }
+        runUnderLoad(LONG_HISTORY_MILLIS);
+
+        assertThat(client.receiptFrom(stateSyncClient, ancient).height()).isEqualTo(ancientHeight);
+    }
+
+    @Test
     void transferResentAfterASnapshotIsNotPaidTwice() {
         runUnderLoad(LONG_HISTORY_MILLIS);
         Transaction transfer = layer.transfer(3, 4, 700);

@@ -55,6 +55,18 @@ class ClientLimitsTest {
     }
 
     @Test
+    void firstWatchBringsASealWithoutWaitingForABlock() {
+        world.runUntil(() -> executor.monitor().metric("sealed_height") > 0);
+        layer.setOrdering(false);
+        world.runFor(1000);
+
+        client.watch(executor, layer.transfer(1, 2, 500));
+        world.runFor(100);
+
+        assertThat(client.puppet.received()).anyMatch(got -> got.message() instanceof ClientMessage.Outcomes);
+    }
+
+    @Test
     void readWaitsForItsFloor() {
         long floor = layer.chain.tip().height() + 5;
         long request = client.sendRead(executor, LeafRange.of(2), floor);

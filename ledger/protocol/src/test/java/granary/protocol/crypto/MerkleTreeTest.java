@@ -32,7 +32,9 @@ class MerkleTreeTest {
     void twoChildrenCannotPassForALeaf() {
         List<Hash> leaves = leaves(2);
 
-        assertThat(HashDomain.LEAF.hash(out -> out.each(leaves))).isNotEqualTo(new MerkleTree(leaves).root());
+        assertThat(HashDomain.LEAF.hash(out -> out.each(leaves)))
+                .isNotEqualTo(new MerkleTree(leaves).root())
+                .isNotEqualTo(MerkleTree.join(leaves.getFirst(), leaves.getLast()));
     }
 
     @Test

@@ -73,6 +73,23 @@ class ExpiryTest {
         assertThat(holder.monitor().metric("pieces_repaired")).isZero();
     }
 
+    /** It looks at the disk, since a restart or a request would have a deleted piece rebuilt. */
+    @Test
+    void aPieceThatIsOrderedInItsLastMillisecondNeverLeavesTheDisk() {
+        layer.chain.setRunning(false);
+        Certified certificate = batch.certify(layer.honest());
+        layer.chain.append(batch.header().expiryMillis() - 1, List.of());
+        layer.world.runFor(layer.lifetimeMillis());
+
+        layer.chain.append(batch.header().expiryMillis(), List.of(certificate));
+        layer.chain.setRunning(true);
+        layer.world.runFor(layer.lifetimeMillis());
+        holder.disk().writeBack();
+
+        assertThat(layer.hasOnDisk(holder, batch.pieceOf(holder))).isTrue();
+        assertThat(holder.monitor().metric("pieces_repaired")).isZero();
+    }
+
     @Test
     void aCertificateInABlockOutsideItsLifetimeCountsForNothing() {
         Certified certificate = batch.certify(layer.honest());
@@ -178,6 +195,23 @@ class ExpiryTest {
         layer.outlive(batch.header(), layer.honest());
 
         assertThat(keepsPieceOf(batch)).isTrue();
+    }
+
+    @Test
+    void aPieceWhoseExpiryPassesWhileItWaitsForTheTickIsNotKept() {
+        layer.chain.setRunning(false);
+        layer.world.runFor(1000 + Math.floorMod(55 - layer.world.wallMillis(), ONE_TICK_MILLIS));
+        batch.sendTo(List.of(holder));
+        layer.world.runFor(5);
+
+        layer.chain.append(batch.header().expiryMillis() + 1, List.of());
+        layer.world.runFor(1000);
+
+        assertThat(holder.monitor().metric("pieces_late"))
+                .as("pieces that never waited")
+                .isZero();
+        assertThat(layer.hasOnDisk(holder, batch.pieceOf(holder))).isFalse();
+        assertThat(batch.wasSignedBy(holder)).isFalse();
     }
 
     @Test

@@ -23,7 +23,7 @@ record PlantedBug(String name, List<String> lines) {
 
     /** Compiles a changed copy of the source into the folder. The source itself is never touched. */
     void plantIn(Path scratch) throws IOException {
-        Path original = Path.of(values("file").getFirst());
+        Path original = Path.of("../..", values("file").getFirst());
         String source = Files.readString(original);
         for (int i = 0; i < values("find").size(); i++) {
             source = replaceOnce(source, values("find").get(i), values("put").get(i));

@@ -78,6 +78,17 @@ class OwnLaneTest {
         }
     }
 
+    /** A block that happens to be sealed just after the transfer would hide a wait for one. */
+    @Test
+    void anIdleMemberWaitsForNoBlockWheneverItPays() {
+        for (long idleMillis = 5000; idleMillis < 6000; idleMillis += 97) {
+            world.runFor(idleMillis);
+
+            assertThat(ledger.await(ledger.submit(ledger.transfer(0, 1, 1), OWN_LANE_MILLIS)))
+                    .isInstanceOf(Answer.Settled.class);
+        }
+    }
+
     @Test
     void withoutAQuorumOfHoldersNothingIsSavedUntilOneReturns() {
         List<SimNode> stopped = ledger.storage().subList(8, 12);
