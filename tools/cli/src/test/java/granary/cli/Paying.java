@@ -116,10 +116,10 @@ abstract class Paying {
 
     @Test
     void aFileWithNoLineEndAfterItsLastNumberIsPaid() throws IOException {
-        Files.writeString(granary.dir().resolve("unended.csv"), "asset,amount,from,to\nUNIT@0,5,146,147");
+        Files.writeString(granary.dir().resolve("unended.csv"), "asset,amount,from,to\nUNIT@0,5,172,173");
 
         granary.run("pay ~/unended.csv").done();
-        assertThat(gains(147)).containsExactly(5L);
+        assertThat(gains(173)).containsExactly(5L);
     }
 
     @Test
