@@ -4,6 +4,26 @@ A check that has never failed may be unable to. `scripts/plant-bugs` plants each
 copy of one source file, runs the test that should guard it, and runs storms from seed 1 until one fails. "No progress"
 means that something the storm waited for never came. Seeds shift with any change to a machine, so these are one day's.
 
+## The latest results, for 0.4.0
+
+All 195 bugs were planted with `SEEDS=0`, so with no chaos run. None was stale, and all but five failed a named test. Those five were
+then given 200 chaos runs, and a test that catches each. No production code was changed for them, and no test was loosened.
+
+| Bug | First chaos run that fails | Why no named test failed | Now caught by |
+|---|---|---|---|
+| checkpoint-not-atomic | seed 36, `RightAnswers` | The test cut the power once, at a moment that had nothing to do with a checkpoint | `CatchUpTest.powerCutAsSoonAsACheckpointIsDurableLosesNoId` |
+| inner-nodes-hash-as-leaves | seed 1, `FairBlame` | A tree now hashes a level at once, without the `join` in which the bug lies. The test now tries both | `MerkleTreeTest.twoChildrenCannotPassForALeaf` |
+| piece-listed-early | seed 4, `KeptPieces` | It named none, and the older test of a last millisecond misses it | `ExpiryTest.aPieceThatIsOrderedInItsLastMillisecondNeverLeavesTheDisk` |
+| idle-client-gets-no-seal | none in 200 | The test always idled for 5,130 ms, and an idle block's seal came some 35 ms later. The new one varies that time | `OwnLaneTest.anIdleMemberWaitsForNoBlockWheneverItPays`, `ClientLimitsTest.firstWatchBringsASealWithoutWaitingForABlock` |
+| ordered-piece-filed-as-unordered | none in 200 | Since d9a5e643 a holder stores a waiting piece before it follows the block that orders it, so two guards stop this. The plant now removes both | `ExpiryTest.aPieceWhoseBatchIsOrderedWhileItWaitsForTheTickStays`, unchanged |
+
+The last one's old plant still makes a holder keep a piece that has expired. It is now `passed-piece-kept`, which
+`ExpiryTest.aPieceWhoseExpiryPassesWhileItWaitsForTheTickIsNotKept` catches.
+
+The control had failed too. The runner started in the root, where two tests did not find their vectors, so `retired-keys-answer-first` and
+`seal-beyond-its-epoch` only seemed caught. It now starts in a module's folder. Both are caught, and with no bug planted every named test passes.
+Only these eight and the control were run again. The tables below are older.
+
 ## Across the layers and the client (100 storms each)
 
 | Bug | First storm that fails | Named tests that fail |
