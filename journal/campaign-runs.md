@@ -1,6 +1,24 @@
 # Runs of the fault campaign
 
-These are of commits before release 0.3.0.
+## On `34b7ffae`
+
+Every part ran once at 31/60/13, with `--rate 3000`. The network had 20 of 32 cores, and other tests kept the machine's load near 200, so the waits say little.
+
+| Part | Result | Minutes | Transfers | Worst p99 while the quorums stood | Longest time until whole |
+|---|---|---:|---:|---:|---:|
+| `storms` | Passed | 8 | 1,011,574 | 13.1 s | 75 s |
+| `lies` | Passed | 11 | 1,453,165 | 5.4 s | 8 s |
+| `members` | Passed | 6 | 337,059 | 75.7 s | 15 s |
+| `crashes` | Passed | 8 | 1,060,632 | 9.9 s | 68 s |
+| `disks` | Passed | 19 | 2,981,665 | 7.6 s | 397 s |
+| `wipe-all` | **Failed** | 29 | 4,499,100 | 12.4 s | Over 600 s |
+
+- In `wipe-all` the quarters took 107, 235 and 509 s to be `ready`, since each had a longer history to rebuild. The fourth's 15 holders had about three minutes to go when their ten ran out, and the load ran out with them.
+  They then became ready, and neither the checker nor the audit objected. Each rebuilt about 100 pieces a second, where its pace allows 530, and each reported that it was stalled for a quarter to a third of the time.
+- In `members` the long waits are the 14 liars' own. The others' median was 2 s, and their longest 20 s. Nothing was saved for 10 s as the first void batches came.
+- In `storms`, nothing was saved for 62 s after everything was killed. Every read of a balance was answered. 141 reads of the register and 35 statements were not, and they wait only 30 s.
+
+## Before release 0.3.0
 
 **With lanes,** at a6d7bd4, `storms` passed at 7,500 a second, and `members`, `lies` and the four crashes of orderers at 5,000. `disks` and the other crashes
 passed at c7627be, at 5,000. `wipe-all` has not been run. The runs below were made before there were lanes, and so without the part `members`.

@@ -29,14 +29,32 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | `netting draft --without` a stranger | B2228 |
 | Keys with one hash code | B2320 |
 | `pay` runs out of memory | B2324 |
+| A full block's results exceed an answer | B2330 |
+| Retries fill a member's watches | B2331 |
+| A liar wins every hedge of `BlockDescent` | B2332 |
+| Abandoned blocks fill the early fetches' budget | B2333 |
+| A charter's heaps, and the advice of `status` | B2334 |
+| An ended incarnation's timers | B2335 |
+| Attestations and evidence after a lost database | B2249, B2350 |
+| `DatabaseCheck` retries without limit, and a checkpoint that all have lost | B2351, B2352 |
+| A restart raises an alert, and a damaged file raises none | B2353, B2354 |
+| An index of 0.2.0 with blocks that were given up | B2355 |
+| A full disk leaves an empty key file | B2356 |
+| A false "the log was deleted or cut" | B2357 |
+| Forgeries with retired keys | B2370, B2441, B2450, B2451 |
+| An absent route's owner holds up domestic payments | B2371 |
+| A key file of mode 644, a member's highest number, and a draft's date | B2374 to B2376 |
+| Two signers of a read-only draft, and a copied governance key | B2390, B2391 |
+| A cut `ibans.csv`, and an import with another accounts key | B2392, B2393 |
+| Races in late imports of 0.2.0's runs | B2394 |
+| Founders' names that differ only in case | B2004 |
+| A wrong PIN for each spelling, and `corrected` for a half-paid bulk | B2253, B2032 |
 
 ## No bug
 
 | Lead | Why | By |
 |---|---|---|
 | Repair drops a chain file's finalizations | Any later one serves in their place | `LostFinalizationsTest` |
-| Members stay in their own lanes after a backlog | They return within 2 s: [the figures](the-tail.md) | The simulator only |
-| Late imports of 0.2.0's runs pay twice | They did not. Races were not tried | One real run |
 | `follow` exits behind a pooler in transaction mode | Two followers stored all 400 entries | PgBouncer 1.18 |
 | `follow` takes a password in an argument | Nothing needs one there, and one in the URL is never printed | Reading |
 | A limited token cancels any unused key | A key has no owner until it is used, and the token could use it up by paying | Reading |
@@ -44,29 +62,33 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | `GranaryChainStalled` misses a stall of execution | `GranaryLayerStopped` paged within 194 s | One real run |
 | The alerts' margin counts a convicted node as ready | It is what nodes say of themselves, and `GranaryPeerMisbehaves` names the liar | Reading |
 | A predecessor slows its replacement with late, empty answers | Late true pieces do the same, and about as much as the tenfold that P11 allows | Reading |
-| A false "the log was deleted or cut" | It costs one flush. Its race was not found | Reading |
 | A statement too large for `verify` | The manual gives the limit, and `verify` names it | Reading |
 | `netting sign` shows no window | A netting is at par and hands back what it pays for, whenever it runs | Reading |
+| The drill's backlog never ends | It was worked off at up to twice the offered rate, in all [six runs](the-tail.md#the-drill-at-full-size-on-one-machine) | Real processes, at full size |
+| 5,255 reads had no answer in `storms` | They had 90 s, and that run's outage and backlog made transfers wait 138 s. With an outage of 62 s, all 68,240 were answered | [One real run](campaign-runs.md), and inference |
+| `EntryLog.expect` overflows | Its product stays under 400 million, and the greatest block ran | `GreatestBlockTest` |
+| A payee's receipt is charged too little above 89,000 a second | Searches pay for what they read. Nothing that gives that figure was found | Reading |
+| Junk pushes out forwarded pieces | It does, at the cost of a round trip. With four of five members sending junk, all reads were answered | Three simulated runs |
+| Other safety alarms clear at a restart | P77 promises evidence, and B2234 says why they are not stored | Reading |
+| The planner passes over an honest adopter | It takes two faults of four | Reading |
+| A lapsed charter's newcomers read on | After the deadline they can only fetch the directory | `LateCharterTest` |
+| A rival becomes pending while an opening block awaits its echoes | The first is enacted all the same, even if every node restarts | `LateCharterTest` |
+| `--max-holds` falls below many ended holds | 9,000 went, and a restart, a wipe and a replay agreed | `CapacityChangeTest` |
+| Nothing recomputes a checkpoint that every executor has lost | None is promised. `ready`, replays and audits go on without it | `CheckpointFilesTest`, and one real run |
+| A refusal and a silence make a checkpoint seem lost | The silent peer may be the faulty one, so `ready` cannot wait. The file is fetched once that peer answers | `CheckpointFilesTest` |
+| `inspect` and `node fence` give wrong advice | Both texts had been corrected already | One real run |
+| An ISO id of over 17 characters beyond the BMP is refused | JDK 25's schema validator refuses it too, so one would make a payee's whole `camt.053` invalid there | That validator |
+| `account import` does not check the asset's total | The total has 128 bits | `AccountImportIT` |
+| Nothing erases a retired node's key | The node holds only one of its copies: see B2370 | Reading |
 
 ## Not yet settled
 
-- Under [another schedule](bugs/B2240-a-long-failure-erased-attestations.md), light members waited 2.05 s in `NoCliffTest`'s overload, and a snapshot of 33 MB took 40.2 MB. Both tests may hold only for some seeds.
-- `InterbankIT.aRoutesOwnerThatIsSlowHoldsUpNoOtherSendersFile` failed once, at a load average of about 250. Its file had probably used up its 5 s before the owner was asked.
-- A chaos seed, 619 of the size `between`, that failed once. A real executor that once signed other roots. The four unexplained failures of the full-size runs and drills.
-- Forgeries with retired keys, junk against the early fetches' budget, and repair under a heavy flood, on real processes. The simulator's `OutrunRepairTest` has the last.
-- Retries in an outage may fill a member's watches. Four cores did not show it.
-- Above about 315,000 a second, a full block's results may not fit in an answer, and `EntryLog.expect` may overflow. Above about 89,000, a payee's receipt may be charged too little.
-- An index of 0.2.0 with blocks that were given up.
-- After B2326, `status` advises a restart that cannot give the heap.
-- A pending charter raises an orderer's heap with no cap.
-- A liar's short answers may win every hedge of `BlockDescent` on a slow link.
-- An ended incarnation's timers may keep its ledger in memory.
-- Two signers of one *read-only* draft share their lock, so one signature may be lost. `trade submit` would then name it.
-- A copied or hard-linked governance key has notes of its own, and so can sign a second plan.
-- An ISO id of over 17 characters beyond the BMP is refused, though the standard allows 35.
-- `/v1/drafts` dates a draft by the gateway's clock alone. A key file of mode 644 makes a draft a 500, and `open-account` after a member's highest number is a 400.
-- A finished `account import`, repeated with another accounts key, says that an account was not imported as its row says.
-- A route's owner that is away holds up a file's domestic payments.
-- `DatabaseCheck` retries damaged closed rows without limit. Evidence, and the open volume's attestations, are not salvaged.
-- Nothing recomputes a checkpoint that every executor has lost. No alert counts damaged files of history. A full disk can leave an empty key file.
-- An `ibans.csv` that is cut inside its last number looks like a whole one with no line end.
+- **`wipe-all` failed at full size,** on a shared machine: [its last repair was too slow](campaign-runs.md).
+- 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine.
+- Payments once took 113 s to resume after all of storage had lied. The same lie cost 3 s on `34b7ffae`, and 3 s on `f64c491a`, which recorded it. Each was one run.
+- `WatchCounter.MAX_UNANSWERED` does not grow with the capacity. Above 280,000 a second, copies that were asked for may slow a link.
+- Orderers and storage nodes sign *ready* whatever their heaps.
+- Whether the real launcher restarts a winner's newcomer while a rival charter is pending.
+- An absent route's owner still stops a CSV run, and a file's payments by other owners' routes.
+- The commands date a draft by their own clock.
+- A Java client whose key was replaced only times out, and `obstacle()` stays empty.

@@ -99,6 +99,15 @@ which reads twenty pieces for each that it missed, and 104 cold JVMs in 72 s.
 | 19 | 15,000 | 1.5 s | 17,000 to 23,000 | Within 2 s of the backlog's end, 9 s after the pause |
 | 16 | 15,000 | 1.5 s | about 15,500 | Not within 58 s. But the shortcut had fallen behind before the pause, at 13,500, so the overload had not ended |
 
-The real drill was not run again.
+**On real processes the backlog ends too.** `scripts/drill --size full --only restart wipe --warmup 50` ran by turns on `936464d3` and `34b7ffae`, on 32 quiet cores with only AVX2. Every answer was right.
+
+| Three runs each | `936464d3` | `34b7ffae` |
+|---|---|---|
+| Late in a million | 951,045; 982,524; 943,807 | 939,631; 941,380; 959,483 |
+| Longest wait, s | 83; 84; 73 | 83; 78; 81 |
+| Greatest backlog, thousands | 566; 599; 512 | 627; 567; 579 |
+| Best saved rate afterwards, thousands a second | 30; 29; 32 | 30; 35; 30 |
+
+During the restarts the rate fell to nothing for up to 10 s at a time. The backlog was nearly gone by the 125th second, though the load lasted until the 103rd. The target is still missed by far.
 
 A question for separate machines: does the drill meet its target when a node that starts or repairs takes no processor from the others?

@@ -274,60 +274,51 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B682](B682-advice-names-another-months-run.md) | After a restore, `pay` advised another month's run for a half-paid file | fixed |
 | [B683](B683-one-run-advised-among-several.md) | `pay` still chose one run where several had paid rows of a file | fixed |
 | [B684](B684-two-gaps-in-the-list-of-runs.md) | `pay`'s list of runs was cut short, and rows that are alike hid a run from it | fixed |
+| [B700](B700-a-warning-about-hardware-addresses.md) | Every node and command printed a needless warning where no interface has a hardware address | fixed |
+| [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 | [B740](B740-two-spellings-of-a-key.md) | Two spellings of an idempotency key paid twice | fixed |
 | [B741](B741-the-servers-defaults-changed-requests.md) | The HTTP server's defaults changed what a request meant | fixed |
 | [B742](B742-accounts-opened-at-once.md) | Of 32 accounts that were opened at once, 31 were refused | fixed |
-| [B700](B700-a-warning-about-hardware-addresses.md) | Every node and command printed a needless warning where no interface has a hardware address | fixed |
 | [B750](B750-a-bank-of-the-same-name.md) | A number at a bank of the same name was paid to a stranger in the ledger | fixed |
 | [B751](B751-next-months-rent-was-paid.md) | A new payment that reused an `EndToEndId` was told that it had been paid | fixed |
-| [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |
-| [B771](B771-a-password-in-an-error.md) | `follow` printed the password of a malformed URL, and took mistakes for outages | fixed |
 | [B760](B760-amounts-that-read-two-ways.md) | An amount that could be read in two ways was guessed | fixed |
 | [B761](B761-runs-that-paid-twice.md) | `pay` paid a file twice, by a second folder or by a wrong guess | fixed |
+| [B770](B770-a-parcel-watched-while-it-was-filled.md) | Transfers that joined a parcel after a late absence never got an outcome | fixed |
+| [B771](B771-a-password-in-an-error.md) | `follow` printed the password of a malformed URL, and took mistakes for outages | fixed |
 | [B780](B780-executors-frames-too-large.md) | After a recovery, orderers refused the executors' chain as too large | fixed |
 | [B781](B781-cancellations-not-logged.md) | The cancellation of a bank file was in no log of signatures | fixed |
+| [B782](B782-a-class-name-in-a-routine-line.md) | `follow` printed a Java class's name for an ordinary outage | fixed |
+| [B783](B783-tokens-on-slow-links.md) | On very slow links a gateway serves no token | fixed |
 | [B800](B800-a-gateway-restarted-for-ever.md) | systemd would restart for ever a gateway whose genesis is of another protocol | fixed |
 | [B801](B801-ready-though-no-token-is-served.md) | `/ready` was 200 while every token got 503 | fixed |
 | [B802](B802-a-revoked-token-rejected-payments.md) | A revoked token could take a `MsgId`, and reject pending payments | fixed |
 | [B803](B803-a-slash-in-a-name.md) | A paid key with a slash read as unused, and another key was cancelled in its place | fixed |
 | [B804](B804-a-header-joined-with-no-space.md) | A key that a proxy had joined with itself was another key | fixed |
-| [B782](B782-a-class-name-in-a-routine-line.md) | `follow` printed a Java class's name for an ordinary outage | fixed |
-| [B783](B783-tokens-on-slow-links.md) | On very slow links a gateway serves no token | fixed |
-| [B870](B870-late-receipts-made-more-work.md) | Late receipts made more work, and so more late receipts | fixed |
-| [B871](B871-expired-ids-held-up-new-transfers.md) | After a long outage, expired ids held up new transfers | fixed |
-| [B872](B872-void-blocks-closed-the-spare.md) | Blocks of void batches closed the spare for two seconds | fixed |
-| [B850](B850-a-cache-from-another-copy.md) | A key cache from another copy of the ledger hid keys | fixed |
-| [B851](B851-intact-before-the-sync.md) | A holder called itself intact before a piece was synced | fixed |
-| [B940](B940-a-liar-that-crashes-after-the-first-epoch.md) | The lie `false-root` crashed its teller after the first epoch | fixed |
-| [B941](B941-a-leaver-is-blamed-for-a-late-answer.md) | A leaver was blamed for a late answer | fixed |
-| [B942](B942-a-gateway-that-missed-its-executors-leaving.md) | A gateway that missed the replacement of all executors never paid again | fixed |
-| [B910](B910-a-seated-node-without-an-address.md) | A newcomer could take its seat with no address | fixed |
-| [B911](B911-reads-waited-for-the-holders.md) | Reads waited a round trip for the holders every 30 s | fixed |
-| [B912](B912-a-hider-was-asked-first-again.md) | An executor that hid results was asked first again | fixed |
-| [B710](B710-refusals-behind-a-silent-peer.md) | One silent peer made each refusal cost a second of state sync | fixed |
 | [B820](B820-one-key-of-two-old-gateways.md) | A key that two gateways of 0.2.0 had used kept only one of its answers | fixed |
 | [B821](B821-up-gave-up-on-an-unanswered-payment.md) | `up` failed if 0.2.0 had been killed with a payment unanswered | fixed |
 | [B822](B822-a-forgotten-refusal-was-paid.md) | A row that 0.2.0 had had refused was signed again unasked | fixed |
 | [B823](B823-old-runs-imported-late-or-in-part.md) | An old run could lose its name, or move to other keys | fixed |
 | [B824](B824-old-keys-that-name-an-id.md) | An old key that named the caller's own id could be cancelled after it had paid | fixed |
-| [B930](B930-ready-before-a-second-fence.md) | An orderer said `ready` just before a boundary fenced it again | fixed |
-| [B970](B970-block-0-under-a-later-charter.md) | Block 0 was rebuilt under a later charter | fixed |
-| [B1100](B1100-a-liar-that-died-at-an-opening-block.md) | The lie `uncertified` crashed its teller at an opening block, unnoticed | fixed |
-| [B1180](B1180-a-restart-forgot-a-wrong-pack.md) | A restart made a holder with a wrong pack `ready` | fixed |
-| [B1181](B1181-a-restored-database-swept-unread.md) | A restored database deleted its pieces in favour of packs that it had not read | fixed |
-| [B1182](B1182-a-foreign-file-passed-the-scrubber.md) | Another node's file passed an executor's scrubber for ever | fixed |
-| [B1183](B1183-a-key-used-twice-across-a-checkpoint.md) | An audit from a checkpoint passed although the member had used a key twice | fixed |
-| [B1184](B1184-a-sector-costs-unconverted-history.md) | One bad sector cost all the history that a node had not converted | fixed |
-| [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
-| [B1140](B1140-damaged-copy-fills-the-disk.md) | A node on a disk that was over half full could not repair itself | fixed |
 | [B840](B840-a-lost-log-named-its-tip.md) | An executor with a lost log named an old tip to readers | fixed |
 | [B841](B841-holders-waited-on-a-given-up-branch.md) | After a recovery, holders waited until the new chain was as high as the one given up | fixed |
 | [B842](B842-two-branches-on-one-orderer.md) | A recovery after a fork joined two branches on the orderers' disks | fixed |
 | [B843](B843-the-survey-named-no-absent-executor.md) | The survey did not say which executors to keep stopped | fixed |
 | [B844](B844-a-floor-from-a-given-up-branch.md) | One lying executor could raise a reader's floor out of reach | fixed |
 | [B845](B845-a-header-taken-for-a-piece.md) | The simulator's checker took a batch's header for its piece | fixed |
+| [B850](B850-a-cache-from-another-copy.md) | A key cache from another copy of the ledger hid keys | fixed |
+| [B851](B851-intact-before-the-sync.md) | A holder called itself intact before a piece was synced | fixed |
 | [B860](B860-fresh-seal-from-retired-keys.md) | Retired keys could answer a new client before the handover | fixed |
 | [B861](B861-console-without-addresses.md) | The console showed every newcomer as down | fixed |
+| [B870](B870-late-receipts-made-more-work.md) | Late receipts made more work, and so more late receipts | fixed |
+| [B871](B871-expired-ids-held-up-new-transfers.md) | After a long outage, expired ids held up new transfers | fixed |
+| [B872](B872-void-blocks-closed-the-spare.md) | Blocks of void batches closed the spare for two seconds | fixed |
+| [B910](B910-a-seated-node-without-an-address.md) | A newcomer could take its seat with no address | fixed |
+| [B911](B911-reads-waited-for-the-holders.md) | Reads waited a round trip for the holders every 30 s | fixed |
+| [B912](B912-a-hider-was-asked-first-again.md) | An executor that hid results was asked first again | fixed |
+| [B930](B930-ready-before-a-second-fence.md) | An orderer said `ready` just before a boundary fenced it again | fixed |
+| [B940](B940-a-liar-that-crashes-after-the-first-epoch.md) | The lie `false-root` crashed its teller after the first epoch | fixed |
+| [B941](B941-a-leaver-is-blamed-for-a-late-answer.md) | A leaver was blamed for a late answer | fixed |
+| [B942](B942-a-gateway-that-missed-its-executors-leaving.md) | A gateway that missed the replacement of all executors never paid again | fixed |
 | [B950](B950-recovery-under-the-founders-committees.md) | No joint recovery once a seat is vacant or a layer has been resized | fixed |
 | [B951](B951-charter-for-an-ended-epoch.md) | A member could read and sign a charter for an epoch that had begun | fixed |
 | [B952](B952-draft-that-could-never-be-pending.md) | A draft could never become pending | fixed |
@@ -335,17 +326,26 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B954](B954-local-network-without-its-directory.md) | A local network was unusable without its file `directory` | fixed |
 | [B955](B955-handovers-outgrow-the-gateways-limits.md) | Handovers outgrew the gateway's limits | fixed |
 | [B956](B956-amend-waits-for-larger-heaps.md) | `amend` never finished adding an executor | fixed |
+| [B970](B970-block-0-under-a-later-charter.md) | Block 0 was rebuilt under a later charter | fixed |
+| [B971](B971-handovers-outside-the-schema.md) | Proofs of later epochs did not fit the gateway's schema | fixed |
 | [B1020](B1020-forced-plan-outvotes-an-attester.md) | A forced plan gave up blocks that an honest executor had attested | fixed |
 | [B1021](B1021-claims-judged-by-a-later-epoch.md) | A restarted executor judged one block's claims by a later epoch's keys | fixed |
+| [B1040](B1040.md) | A chunk waited a whole timeout for each silent peer | fixed |
 | [B1060](B1060-spare-in-debt.md) | A lowered capacity could hold up reserved batches | fixed |
 | [B1061](B1061-reports-on-a-full-link.md) | A member with a full link kept to the shortcut, and its reads timed out | fixed |
+| [B1100](B1100-a-liar-that-died-at-an-opening-block.md) | The lie `uncertified` crashed its teller at an opening block, unnoticed | fixed |
 | [B1120](B1120-ready-before-listing-files.md) | An orderer said that it was ready before it had looked for its files | fixed |
-| [B1040](B1040.md) | A chunk waited a whole timeout for each silent peer | fixed |
+| [B1140](B1140-damaged-copy-fills-the-disk.md) | A node on a disk that was over half full could not repair itself | fixed |
 | [B1160](B1160-recovery-retires-needed-leavers.md) | A recovery retired leavers that still had the only pieces | fixed |
 | [B1161](B1161-up-waits-for-lost-orderers.md) | `up` waited for orderers that could never come back | fixed |
 | [B1162](B1162-repeated-plan-claims-a-proof.md) | A plan that repeated a forced one was called proven | fixed |
 | [B1163](B1163-new-member-cannot-offer-a-node.md) | A new member was told that it was none | fixed |
 | [B1164](B1164-enacted-charter-called-stale.md) | `charter submit` called a charter refused that it had just enacted | fixed |
+| [B1180](B1180-a-restart-forgot-a-wrong-pack.md) | A restart made a holder with a wrong pack `ready` | fixed |
+| [B1181](B1181-a-restored-database-swept-unread.md) | A restored database deleted its pieces in favour of packs that it had not read | fixed |
+| [B1182](B1182-a-foreign-file-passed-the-scrubber.md) | Another node's file passed an executor's scrubber for ever | fixed |
+| [B1183](B1183-a-key-used-twice-across-a-checkpoint.md) | An audit from a checkpoint passed although the member had used a key twice | fixed |
+| [B1184](B1184-a-sector-costs-unconverted-history.md) | One bad sector cost all the history that a node had not converted | fixed |
 | [B1260](B1260-gateway-on-a-secret.md) | A gateway refused a read-only secret as its folder | fixed |
 | [B1261](B1261-statements-without-text-in-aqbanking.md) | AqBanking imported entries without their text | fixed |
 | [B1262](B1262-csv-messages-without-a-cause.md) | Some CSV files were refused without their cause | fixed |
@@ -405,7 +405,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2072](B2072-lost-key-files-were-not-rebuilt.md) | Key files that all executors had lost were not rebuilt | fixed |
 | [B2073](B2073-ready-on-the-losing-branch.md) | During a fork, a holder said `ready` without pieces that it had signed for | fixed |
 | [B2090](B2090-next-months-file-was-called-settled.md) | Next month's pain.001 got last month's ACSC, and was not paid | fixed |
-| [B2091](B2091-a-removed-row-was-paid.md) | A row that an edit had removed was paid when the old file was retried (fixed in part) | open |
+| [B2091](B2091-a-removed-row-was-paid.md) | A row that an edit had removed was paid when the old file was retried | fixed |
 | [B2092](B2092-amounts-with-two-readings.md) | CSV amounts were misread, and a row above the header was skipped | fixed |
 | [B2093](B2093-a-quote-swallowed-rows.md) | A quote in a memo swallowed the next rows | fixed |
 | [B2094](B2094-a-giro-number-debited-a-stranger.md) | A debtor's giro number debited a stranger's account | fixed |
@@ -465,7 +465,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2226](B2226-a-leaver-silenced-its-successor.md) | A lying leaver could keep a reader from ever asking its successor again | fixed |
 | [B2227](B2227-a-full-disk-stopped-every-command.md) | After a change of epoch, a full disk stopped every command in a gateway's folder | fixed |
 | [B2228](B2228-netting-without-a-stranger.md) | `netting draft --without` ignored a member that is not in the scheme | fixed |
-| [B2229](B2229-another-members-key.md) | Without `member`, TypeScript's `keyOutcome` can be shown another member's key | open |
+| [B2229](B2229-another-members-key.md) | Without `member`, TypeScript's `keyOutcome` could be shown another member's key | fixed |
 | [B2230](B2230-dispersers-use-up-the-spare.md) | Nine dispersers used up a small capacity, with no fault | fixed |
 | [B2231](B2231-a-given-up-block-was-served.md) | An orderer served blocks that a recovery had given up | fixed |
 | [B2232](B2232-a-bad-signature-hid-false-roots.md) | One bad signature hid an executor's false roots from `audit` | fixed |
@@ -482,7 +482,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2246](B2246-a-draft-was-read-back-from-memory.md) | A new file was read back from memory before its source was deleted | fixed |
 | [B2247](B2247-the-scrubber-chased-new-pieces.md) | Under load a holder's scrubber never reached its older pieces | fixed |
 | [B2248](B2248-waiting-for-a-checkpoint-that-nobody-has.md) | A wiped executor waited for ever for a checkpoint that every peer had damaged | fixed |
-| [B2249](B2249-attestations-after-a-lost-database.md) | An executor that loses its database no longer serves its earlier attestations | open |
+| [B2249](B2249-attestations-after-a-lost-database.md) | An executor that lost its database no longer served its earlier attestations | fixed |
 | [B2250](B2250-vouchers-were-not-logged.md) | A voucher was signed with no line in the access log | fixed |
 | [B2251](B2251-a-bound-within-a-millisecond.md) | A statement's bounds were cut to milliseconds | fixed |
 | [B2252](B2252-ready-while-nothing-could-be-signed.md) | `/ready` was 200 while nothing could be signed | fixed |
@@ -511,6 +511,44 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2324](B2324-out-of-memory-never-ended.md) | `pay` never ended after it had run out of memory | fixed |
 | [B2325](B2325-replace-forgot-a-move.md) | `node replace` often made a folder with a node's old address | fixed |
 | [B2326](B2326-limits-that-no-machine-holds.md) | Executors on shared machines signed *ready* for a heap that no machine had | fixed |
+| [B2330](B2330-results-too-large-for-an-answer.md) | At the greatest capacities, no peer served a full block's results | fixed |
+| [B2331](B2331-abandoned-watches-filled-the-quota.md) | Abandoned watches filled a member's quota, and it was blamed | fixed |
+| [B2332](B2332-brief-answers-won-every-hedge.md) | A liar's brief answers kept a holder from fetching old blocks | fixed |
+| [B2333](B2333-abandoned-blocks-filled-the-budget.md) | Abandoned blocks filled the budget for early fetches | fixed |
+| [B2334](B2334-heaps-beyond-the-machine.md) | A charter gave an orderer a heap beyond its machine, and `status` advised a useless restart | fixed |
+| [B2335](B2335-timers-kept-an-ended-machine.md) | The timers of an ended incarnation kept its state in memory | fixed |
+| [B2350](B2350-evidence-was-not-salvaged.md) | Evidence was lost with a damaged database | fixed |
+| [B2351](B2351-a-damaged-peak-was-never-repaired.md) | One damaged row kept an executor `refilling` for ever | fixed |
+| [B2352](B2352-a-lost-checkpoint-was-being-repaired.md) | A checkpoint that every executor had lost was "being repaired" for ever | fixed |
+| [B2353](B2353-a-restart-raised-an-alert.md) | Restarting a node with a large disk raised `GranaryNodeNotReady` | fixed |
+| [B2354](B2354-damaged-files-raised-no-alert.md) | A disk that lost files of history raised no alert | fixed |
+| [B2355](B2355-given-up-entries-at-an-empty-block.md) | An index of 0.2.0 with given-up entries could be filed as sound | fixed |
+| [B2356](B2356-an-empty-key-file.md) | A full disk left an empty key file | fixed |
+| [B2357](B2357-a-false-lost-log.md) | A sound node warned that its log was deleted or cut | fixed |
+| [B2370](B2370-retired-executors-fooled-typescript.md) | Retired founding executors' keys could fool a TypeScript client for ever | fixed |
+| [B2371](B2371-an-absent-owner-held-up-a-file.md) | A route's owner that was away held up a file's payments within the bank | fixed |
+| [B2372](B2372-a-bulk-with-four-routes-never-ended.md) | A begun bulk with four or more routes could never end | fixed |
+| [B2373](B2373-the-loser-of-an-opening-sent-its-own.md) | A replica that lost a bulk's opening sent transfers without their route | fixed |
+| [B2374](B2374-one-key-file-broke-other-requests.md) | One unreadable key file made other requests a 500 | fixed |
+| [B2375](B2375-no-number-after-the-highest.md) | A member that had opened its highest number was never given another | fixed |
+| [B2376](B2376-a-draft-dated-by-the-gateways-clock.md) | A gateway with a wrong clock made drafts that could not run | fixed |
+| [B2377](B2377-one-absent-owner-shut-other-routes.md) | While one route's owner was away, repeats shut the routes into other banks | fixed |
+| [B2390](B2390-signers-of-a-read-only-draft.md) | Signers of one read-only draft lost each other's signatures | fixed |
+| [B2391](B2391-a-copied-key-signed-a-second-plan.md) | A copy of a governance key signed a second plan for one stop | fixed |
+| [B2392](B2392-a-cut-number-was-paid.md) | An `ibans.csv` that was cut inside its last number paid another account | fixed |
+| [B2393](B2393-an-import-blamed-an-unchanged-row.md) | A repeated import blamed a row that had not changed | fixed |
+| [B2394](B2394-a-late-import-moved-a-run.md) | A late import between two first tries of an old run let both pay | fixed |
+| [B2395](B2395-a-recovery-step-said-nothing-was-sent.md) | `recovery stop` and `enact` ended with 2 after they had acted | fixed |
+| [B2410](B2410-a-recovery-met-a-file-being-listed.md) | An orderer lost blocks if a recovery came just as it filed them | fixed |
+| [B2440](B2440-the-fuzzer-built-with-the-wrong-jdk.md) | `scripts/fuzz` built with the machine's default JDK | fixed |
+| [B2441](B2441-executors-keys-erased-storage.md) | Executors' keys alone made every holder delete saved pieces | fixed |
+| [B2450](B2450-key-cache-kept-a-hole-after-a-handover.md) | A key cache kept a hole after a handover, and a key paid twice | fixed |
+| [B2451](B2451-a-floor-outlived-its-epoch.md) | A forged height stopped a gateway after the handover | fixed |
+| [B2452](B2452-follow-kept-entries-that-a-handover-ruled-out.md) | `follow` called a table complete whose entries a handover had ruled out | fixed |
+| [B2453](B2453-assets-and-scales-outlived-their-epoch.md) | An account's asset and an asset's scale outlived the seal that proved them | fixed |
+| [B2470](B2470-a-respelt-retry-called-refused.md) | A retry with an option spelt otherwise ended with 1 for an account that it had opened | fixed |
+| [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys had outvoted stayed halted after the handover | fixed |
+| [B2472](B2472-an-overtaken-plan-called-enacted.md) | `recovery enact` ended with 0 for a plan that another had overtaken | fixed |
 
 ## What the fixes cost together
 
