@@ -71,6 +71,8 @@ Each run compared the payee's balance with the answers, and repeated over 1,000 
 
 Once, a real executor that was killed 16 s after a member's rotation came back with other roots, and was convicted. That fits [B1021](bugs/B1021-claims-judged-by-a-later-epoch.md), which chaos runs found at the same time.
 Its disk was not replayed under the fix. Executors that were killed after the fix all signed the right roots.
+B1021 needs a checkpoint from before the rotation, with a claim of that member in the very next block. Checkpoints were 64 to 96 blocks apart, so it fits only if the executor made at most about six blocks a second in those 16 s, or its checkpoint was late.
+That is likely on a crowded machine, but was not recorded, so the cause remains unproven. A later reading of the restored id and key windows, the holds' queues, batch verdicts and the rules' other uses of the epoch found no second way to diverge.
 
 | Attempt | Result |
 |---|---|

@@ -7,7 +7,8 @@ CI refused the work that followed `936464d3`, because of [B2150](bugs/B2150-warm
 | B1184's [salvage](salvage.md), B1260 to B1262, B1295 to B1300, and [the generated clients](generated-clients.md) | Brought back. B1299 is now fixed in the nodes, and not in the simulator |
 | Issuers' consent, drafts' deadlines, returns, lists, assets' feeds, tokens' separate rights and daily limits, and the guide to containers | Waiting, with their entries in that commit's journal |
 | The speed work, and its measurements on separate machines and of an aged ledger | Waiting |
-| `forced.pml`, which models B1020's rule, and the audit from two refilled holders in the drill `packs` | Not yet brought back |
+| `forced.pml`, which models B1020's rule | Brought back |
+| The audit from two refilled holders in the drill `packs` | Not yet brought back |
 
 ## Findings that hold without it
 

@@ -8,4 +8,4 @@ With the liar's attestation, a client could have had a receipt. The peer said in
 No other plan was valid, since a base had to be in n − f logs. Now a forced base need only be in f + 1, which every confirmed block is, and the other reports may name lower blocks.
 The planner takes only a base that suits every executor that answers. A liar can therefore hold up a forced plan, until the members leave it out with `--without`.
 
-Test: `StoppedExecutorsTest.aForcedPlanKeepsWhatASingleExecutorHasConfirmed`.
+Test: `StoppedExecutorsTest.aForcedPlanKeepsWhatASingleExecutorHasConfirmed`. `forced.pml` models the rule.

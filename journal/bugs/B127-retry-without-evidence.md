@@ -24,7 +24,7 @@ A Java that starts the first time and not the second still ends with 1, and prin
 ## Tests
 
 `ExitCodeTest`, `SettlementIT.aRetryIsInDoubtThoughItIsMistypedOrItsRecordOrItsDraftIsGone` and `BankFilesIT.aFileThatWasPaidAndIsNowCutShortOrGoneIsInDoubt`.
-The crash has no test. A small program under `ulimit -d` ended with 1 without the option, and with 134 with it.
+`LaunchTest.aJvmThatTheSystemRefusesMemoryAborts` runs a small program under `ulimit -d`. It ends with 1 without the option, and with 134 with it.
 
 ## Attempts to break it
 

@@ -12,4 +12,4 @@ The survey names each executor that did not answer, or that ends on a later bloc
 
 ## Tests
 
-`OrderingFailuresIT` demands the name of the executor that stays down. The wait has no test.
+`OrderingFailuresIT` demands the name of the executor that stays down. The wait never had a test. `0040fee5` deleted it with the survey, when recovery became [a change of epoch](../epoch-recovery.md).

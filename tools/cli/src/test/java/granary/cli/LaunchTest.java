@@ -8,9 +8,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +68,35 @@ class LaunchTest {
 
         assertThat(command.getInputStream()).asString(StandardCharsets.UTF_8).contains(printed);
         assertThat(command.waitFor()).isEqualTo(ExitCode.BAD_INPUT);
+    }
+
+    /** By itself such a JVM ends with 1, which says of a payment that it was refused (B127). */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aJvmThatTheSystemRefusesMemoryAborts() throws Exception {
+        var line = new ArrayList<>(List.of("bash", "-c", "ulimit -c 0 -d 400000 && exec \"$0\" \"$@\""));
+        line.add(Path.of(System.getProperty("java.home"), "bin/java").toString());
+        optionsOf("transfer").stream()
+                .filter(option -> option.startsWith("-XX:"))
+                .forEach(line::add);
+        line.addAll(
+                List.of("-Xms16m", "-Xmx1g", "-cp", System.getProperty("java.class.path"), Hoarder.class.getName()));
+        Process jvm = new ProcessBuilder(line)
+                .directory(jvmFiles.toFile())
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(jvm.getInputStream()).asString(StandardCharsets.UTF_8).contains("hoarding");
+        assertThat(jvm.waitFor()).as("128 and SIGABRT").isEqualTo(134);
+    }
+
+    static final class Hoarder {
+        private Hoarder() {}
+
+        static void main() {
+            System.out.println("hoarding");
+            System.out.println(new byte[600][1 << 20].length);
+        }
     }
 
     private List<String> optionsOf(String command) throws IOException {

@@ -14,7 +14,6 @@ import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Ready;
 import granary.protocol.charter.ReadySignatures;
 import granary.protocol.charter.SignedAddress;
-import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
@@ -49,6 +48,8 @@ import granary.protocol.verify.Verifier;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.SimAmendment;
+import granary.testbed.sim.SimNetwork;
+import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.CheckedClient;
@@ -83,6 +84,7 @@ final class Recording implements Observer {
         ledger.world().runFor(4_000);
         List.of(ledger.storage(), ledger.ordering(), ledger.execution())
                 .forEach(layer -> layer.getFirst().wipe());
+        forceSnapshot(ledger.execution().getFirst());
         workload.finish();
         Transaction paid = ledger.awaitReady().transfer(0, 1, 5);
         Answer.Saved saved = ledger.save(paid);
@@ -104,6 +106,15 @@ final class Recording implements Observer {
         if (count <= EACH_KIND || Integer.bitCount(count) == 1) {
             messages.add(message);
         }
+    }
+
+    /** With pieces to read, the executor might replay the chain before any chunk is sent. */
+    private void forceSnapshot(SimNode executor) {
+        SimNetwork.Rule noPieces = ledger.world()
+                .links()
+                .drop(sent -> sent.to().equals(executor) && sent.carries(StorageMessage.Pieces.class));
+        ledger.world().runUntil(() -> executor.monitor().metric("snapshot.adopted") > 0);
+        noPieces.lift();
     }
 
     private void readEverything() {
@@ -142,12 +153,13 @@ final class Recording implements Observer {
                 new StorageMessage.Sealed(outcomes.seal()),
                 new OrderingMessage.EchoRequest(1),
                 new OrderingMessage.Echo(1, 0, 1, false),
+                new ChainMessage.AncestorsRequest(1, 3),
+                new ChainMessage.Ancestors(last(ChainMessage.Blocks.class).segment()),
                 new ChainMessage.HeadersRequest(1, 3),
                 new ChainMessage.Headers(List.of(block.header())),
                 new ChainMessage.Notarized(
                         block,
                         new VoteCertificate(notarize, ledger.world().keys().quorum(Layer.ORDERING, notarize))),
-                new ExecutionMessage.Chunk(1, 0, 1, Bytes.wrap(block.encode())),
                 new ExecutionMessage.ChunkBusy(1, 10),
                 new ExecutionMessage.ChunkCancel(1),
                 new ClientMessage.Displaced(ledger.execution()
