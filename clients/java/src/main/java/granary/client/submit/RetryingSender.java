@@ -121,6 +121,8 @@ public final class RetryingSender implements Disperser.Owner {
 
     private boolean congested;
     private long newestWithEndedCopy;
+    private boolean hasLeftShortcut;
+    private long lastByShortcutMillis = LedgerClock.NEVER;
 
     /** How many more parcels the disperser has been handed than it has reported. */
     private long unreported;
@@ -164,6 +166,10 @@ public final class RetryingSender implements Disperser.Owner {
     }
 
     void send(Parcel parcel) {
+        hasLeftShortcut = !parcel.byShortcut;
+        if (parcel.byShortcut && shared.isPresent()) {
+            lastByShortcutMillis = host.clock().steadyMillis();
+        }
         shared.filter(disperser -> (parcel.byShortcut || isSuspended()) && peerHealth.isUsable(disperser))
                 .ifPresentOrElse(disperser -> submit(parcel, disperser), () -> sendInOwnLane(parcel));
     }
@@ -271,10 +277,16 @@ public final class RetryingSender implements Disperser.Owner {
         return ledger.estimateMillis();
     }
 
-    /** A ledger that is overloaded or stalled is thus sent no more batches than one whose members all take the shortcut. */
+    /**
+     * A ledger that is overloaded or stalled is thus sent no more batches than one whose members all take the shortcut. The lane
+     * slows down only once the last parcels by the shortcut have been copied, since those have already lost a deadline.
+     */
     @Override
     public int periodsToNextBatch(int underWay) {
-        return share.periodsToNextBatch(underWay);
+        boolean awaitsCopies = hasLeftShortcut
+                && host.clock().steadyMillis() - lastByShortcutMillis
+                        <= timing.receiptDeadlineMillis() + timing.tickMillis();
+        return share.periodsToNextBatch(awaitsCopies ? 0 : underWay);
     }
 
     @Override

@@ -56,6 +56,19 @@ class NoCliffTest {
         assertThat(report.dispersedOverTransactionBytes()).isLessThan(1.1);
     }
 
+    /** B2411. */
+    @Test
+    @Slow
+    void copiesDoNotWaitForALaneThatHasSlowedDown() {
+        var run = new LoadRun(plan(9000, 4).withSeed(6));
+        IntStream.range(LIGHT_MEMBERS, LoadRun.MEMBERS).forEach(heavy -> {
+            run.leaveOut(heavy);
+            run.at(0, () -> run.setRate(heavy, 2 * HIGHEST_RATE / (LoadRun.MEMBERS - LIGHT_MEMBERS)));
+        });
+
+        assertThat(worstP99Millis(run.run(), 0, 4)).isLessThan(2000);
+    }
+
     private static LoadPlan plan(int rate, int seconds) {
         return LoadPlan.of(Hardware.ONE_MACHINE, rate, seconds)
                 .withWeight(LoadPlan.MAX_WEIGHT)
