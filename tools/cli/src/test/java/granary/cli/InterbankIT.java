@@ -487,6 +487,30 @@ class InterbankIT extends GatewayFixture {
         }
     }
 
+    /** B2378. */
+    @Test
+    void aPayersRekeyWhileTheOwnerIsAskedEndsNoTransfer() throws IOException {
+        south.offerRouteTo(north);
+        GatewayCaller caller = north.caller("pay --may sign");
+        String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
+        caller.signed(BULK, orders).ok();
+        openWithoutPaying(caller, code, orders);
+        north.terminal.offline("key new next").done();
+        var asked = new CompletableFuture<Void>();
+        // This runs on the owner's thread, before it reads the payer's keys.
+        var rekeyed = asked.thenApply(_ -> north.terminal.run("account rekey %d --owner next", north.customer));
+        HttpServer owner = delaying(south.url(), Duration.ZERO, () -> asked.complete(null));
+        opened.add(() -> owner.stop(0));
+        String url = "http://127.0.0.1:" + owner.getAddress().getPort();
+        north.addRoute(south.in, south.out, url).done();
+
+        caller.signed(BULK + "?wait=120", code, orders).join();
+        rekeyed.join().done();
+
+        assertThat(caller.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
+                .containsExactly("settled", "settled");
+    }
+
     /** B2261. */
     @Test
     void routesThatAreAddedAtOnceAreAllKept() {
@@ -942,6 +966,9 @@ class InterbankIT extends GatewayFixture {
                 while (System.nanoTime() - dueNanos < 0) {
                     LockSupport.parkNanos(dueNanos - System.nanoTime());
                 }
+                answer.headers()
+                        .firstValue("Retry-After")
+                        .ifPresent(value -> exchange.getResponseHeaders().set("Retry-After", value));
                 exchange.sendResponseHeaders(answer.statusCode(), answer.body().length);
                 exchange.getResponseBody().write(answer.body());
             }

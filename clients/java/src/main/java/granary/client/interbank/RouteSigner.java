@@ -73,7 +73,9 @@ public final class RouteSigner {
         // Every key that a body names must sign it. So this body cannot run without the consent of whoever has the
         // paying account now, even if that account is then put under the route's key.
         if (!payersKeys.isSatisfiedBy(body.signers())) {
-            throw declined("the payment must name the present keys of account " + payment.from());
+            // The keys may have just changed, so the payer must not take this refusal for final.
+            throw TradeException.lacking(
+                    Reason.NO_ROUTE, "the payment must name the present keys of account " + payment.from());
         }
         signer = Optional.of(Stream.of(key)
                 .filter(out.keys().keys()::contains)
