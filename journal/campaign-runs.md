@@ -18,6 +18,14 @@ Every part ran once at 31/60/13, with `--rate 3000`. The network had 20 of 32 co
 - In `members` the long waits are the 14 liars' own. The others' median was 2 s, and their longest 20 s. Nothing was saved for 10 s as the first void batches came.
 - In `storms`, nothing was saved for 62 s after everything was killed. Every read of a balance was answered. 141 reads of the register and 35 statements were not, and they wait only 30 s.
 
+## Replacing every node
+
+`scripts/measure-epochs renew full 3000 240` passed at the first try on `b5027c38`, on 24 shared cores, with three liars in each layer.
+
+- A third of each layer changed hands at 165 s, under load. All 718,632 transfers were saved, with no violation. The longest wait was 7.2 s, and the longest gap 2.9 s.
+- The first amendment outlasted the start of the other two, so they became one, of 70 newcomers. Its epoch began after the load had ended.
+- Every member's key was then replaced. No founding node had data left, and an observer with only genesis proved the first transfer and audited the ledger.
+
 ## Before release 0.3.0
 
 **With lanes,** at a6d7bd4, `storms` passed at 7,500 a second, and `members`, `lies` and the four crashes of orderers at 5,000. `disks` and the other crashes

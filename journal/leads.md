@@ -47,6 +47,8 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | Two signers of a read-only draft, and a copied governance key | B2390, B2391 |
 | A cut `ibans.csv`, and an import with another accounts key | B2392, B2393 |
 | Races in late imports of 0.2.0's runs | B2394 |
+| Light members waited over 2 s in `NoCliffTest` | B2411 |
+| A respelt retry, an outvoted executor and an overtaken plan | B2470 to B2472 |
 | Founders' names that differ only in case | B2004 |
 | A wrong PIN for each spelling, and `corrected` for a half-paid bulk | B2253, B2032 |
 
@@ -79,6 +81,9 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | `inspect` and `node fence` give wrong advice | Both texts had been corrected already | One real run |
 | An ISO id of over 17 characters beyond the BMP is refused | JDK 25's schema validator refuses it too, so one would make a payee's whole `camt.053` invalid there | That validator |
 | `account import` does not check the asset's total | The total has 128 bits | `AccountImportIT` |
+| Chaos seed 619 failed once | It is B1297. It fails at `05e40f24`, and passes there with that fix alone | A replay |
+| `TransfersBesideStateSyncTest` holds only for some seeds | In 16, no transfer was late, and 33.3 MB took at most 39.7. Three fall under its lower limit, apparently since the replay overtakes the download. Doubling a chunk's timeout while its parts come gave 36.2 and one. That was left out, since a liar could then delay a chunk twice as long | The simulator |
+| `InterbankIT` failed once under load | A file that a slow ledger has not opened in 5 s rightly gets 202. The test now repeats it | Paused orderers |
 | Nothing erases a retired node's key | The node holds only one of its copies: see B2370 | Reading |
 
 ## Not yet settled
@@ -86,6 +91,9 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 - **`wipe-all` failed at full size,** on a shared machine: [its last repair was too slow](campaign-runs.md).
 - 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine.
 - Payments once took 113 s to resume after all of storage had lied. The same lie cost 3 s on `34b7ffae`, and 3 s on `f64c491a`, which recorded it. Each was one run.
+- [The executor that once signed other roots](attempts-on-epochs.md) fits B1021 only if it was slow or its checkpoint late, and neither was recorded. Reading found no other way to diverge, but left out undo.
+- `TransfersBesideStateSyncTest` and `ChaosRunTest` give one result for one commit, but an unrelated change of schedule can fail them. The first once took 40.2 MB.
+- Nemesis verifies no short receipt, and chaos runs mix no versions.
 - `WatchCounter.MAX_UNANSWERED` does not grow with the capacity. Above 280,000 a second, copies that were asked for may slow a link.
 - Orderers and storage nodes sign *ready* whatever their heaps.
 - Whether the real launcher restarts a winner's newcomer while a rival charter is pending.
