@@ -1,5 +1,19 @@
 # The promises, checked on real processes
 
+## On `34b7ffae`, through the clients
+
+A model that wrote none of the code recorded and judged these runs on 4/4/4, with checkers from outside the project. A storm had 47 faults and amendments and 19,844 transactions. Five banks made 14,095 payments by 20 routes, and netted four times, through 19 faults.
+One member was rekeyed twice under 8,684 answers, and eight `pay` commands raced while they were killed and paused. There were no liars, wrong clocks, HSMs, limited tokens, upgrades or recoveries.
+
+| Verdict | Promises |
+|---|---|
+| Held | P1 to P4, P6, P7, P20, P22 to P27, P31 to P34, P36, P42, P45, P51 to P53, P55 to P57, P59, P62, P66, P67, P69, P72, P81, P82, P87, P100 |
+| Held as far as they were tried | P5, P11, P17, P28 to P30, P35, P37 to P41, P43, P46, P47, P58, P68, P70, P76 to P78, P80, P92 to P96, P101 |
+| **Broken,** by B2372, B2373 and B2377 | P14, P18, P50, P54, P63 |
+| Not judged | The others |
+
+Aimed tries on the same commit broke P12 and P76 (B2441), P22, P50 and P82 (B2450), P59 and P94 (B2451), and P40 (B2395).
+
 ## On `4f74ac38` and `5d9e538b`, with closed history and recovery by epoch
 
 A model that wrote none of the product's changes recorded and judged these runs. Both had 4/4/4 nodes and three gateways, on 32 cores at a load of 90 to 330.
