@@ -21,10 +21,13 @@ Emptying the cache in each epoch was rejected: every charter would stop every pa
 
 ## Cost
 
-Pages are hashed a second time, and written in order by one thread. An earlier cache has no frontier, and is read anew once. A log that has become shorter than the cache is noticed only after a read's timeout of 30 s.
+Pages are hashed a second time, and written in order by one thread. That halves the rate at which an empty cache fills: 415,000 to 460,000 keys a second, against 728,000 to 1,099,000, where the target is 500,000.
+Those are four runs each of 2 million keys from memory, on six cores of a busy machine. Concurrent writes would need a second stored frontier, for rows that a crash leaves beyond the first.
+
+An earlier cache has no frontier, and is read anew once. A log that has become shorter than the cache is noticed only after a read's timeout of 30 s.
 
 A claim that a payer signed *while* it believed a forged log cannot be recalled.
 
 ## Tests
 
-In `PaymentKeysTest`, `aRunningPayerForgetsWhatAHandoverRulesOutAndMissesNothingAfterIt` and `aCacheWhoseLastUseIsTrueHidesNoEarlierKey`.
+In `PaymentKeysTest`, `aRunningPayerForgetsWhatAHandoverRulesOutAndMissesNothingAfterIt` and `aCacheWhoseLastUseIsTrueHidesNoEarlierKey` failed without the fix. Both cases now pass on real processes.
