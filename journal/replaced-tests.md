@@ -1416,4 +1416,4 @@ Second readers found these as strict, except that the first left a gap, which th
 | `EpochLinksTest` waits for the stayer's link to end, and no longer demands that it ends first | The old order was wrong since B2125, and failed by chance. As strict for its purpose |
 | `InterbankIT` fails at once if a file ends before its owner is asked | As strict. It can still fail under load |
 | The fuzzer's recording makes a `Chunk` by hand, since its run no longer happens to send one | As strict for `ExtremeMessagesTest`, where no request awaits the sample, so its bytes were never read. It did take true chunks from the other targets' seeds. The run now forces a snapshot. In 60 seeds, only `Ancestors` and its request were then ever missing, twice, so they are made by hand too |
-| Edits in `RacingRuns`, `Paying` and the nemesis name their version, and the test of a file dated ahead is gone ([B2091](bugs/B2091-a-removed-row-was-paid.md)). Tests' `ibans.csv` have a line end | It awaits a second reader |
+| Edits in `RacingRuns`, `Paying` and the nemesis name their version, and the test of a file dated ahead is gone ([B2091](bugs/B2091-a-removed-row-was-paid.md)). Tests' `ibans.csv` have a line end | As strict about money. Two demands went with the contract, and the nemesis always looks the version up, so it cannot catch B2091 |

@@ -9,6 +9,7 @@ import granary.runtime.SetupException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -56,26 +57,33 @@ public final class IbanTable {
         };
     }
 
-    /** The first digits of an account's number are another account's. */
     private Optional<Long> accountOf(String iban) {
-        if (mayBeCut && iban.equals(lastIban)) {
+        requireUncut(List.of(iban));
+        return Optional.ofNullable(accounts.get(iban));
+    }
+
+    /** The first digits of an account's number are another account's. */
+    private void requireUncut(Collection<String> used) {
+        if (mayBeCut && used.contains(lastIban)) {
             throw new SetupException(
                     FILE + " has no line end after its last number, so it may have been cut. If it is whole, add one");
         }
-        return Optional.ofNullable(accounts.get(iban));
     }
 
     /** Returns the account's IBAN, or the first if it has several. */
     Optional<String> ibanOf(long account) {
-        return ibans.getOrDefault(account, List.of()).stream().findFirst();
+        return ibansOf(account).stream().findFirst();
     }
 
     public List<String> ibansOf(long account) {
-        return List.copyOf(ibans.getOrDefault(account, List.of()));
+        List<String> found = List.copyOf(ibans.getOrDefault(account, List.of()));
+        requireUncut(found);
+        return found;
     }
 
     /** Returns the account of each IBAN. */
     public Map<String, Long> accounts() {
+        requireUncut(accounts.keySet());
         return Collections.unmodifiableMap(accounts);
     }
 

@@ -43,6 +43,10 @@ class IbanTableTest {
         var last = new AccountName(AccountName.Scheme.IBAN, "DE832");
 
         assertThatThrownBy(() -> read(cut).numberOf(last)).hasMessageContaining("line end");
+        assertThatThrownBy(() -> read(cut).ibansOf(100)).hasMessageContaining("line end");
+        assertThatThrownBy(() -> read(cut).ibanOf(100)).hasMessageContaining("line end");
+        assertThatThrownBy(() -> read(cut).accounts()).hasMessageContaining("line end");
+        assertThat(read(cut).ibanOf(10_030)).contains("DE831");
         assertThat(read(cut).numberOf(new AccountName(AccountName.Scheme.IBAN, "DE831")))
                 .contains(10_030L);
         assertThat(read(cut + "75\n").numberOf(last)).contains(10_075L);

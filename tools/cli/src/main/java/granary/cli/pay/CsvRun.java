@@ -88,9 +88,10 @@ final class CsvRun {
                 return report(new RunReport(run.name(), rows, after, before.settled()));
             }
             // Another process may be paying these rows, and have spent on them the money that now seems to be lacking.
-            look = run.look();
+            // An edit does not wait for it, since it would pay the removed rows too.
+            look = options.onlyCheck ? run.look() : run.replaceWithoutPaying(run.look());
             if (look.tally().owed().equals(before.owed())) {
-                throw refusal(problems, standing(options.onlyCheck ? look : run.replaceWithoutPaying(look)));
+                throw refusal(problems, standing(look));
             }
         }
     }
