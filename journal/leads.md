@@ -99,4 +99,7 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 - Whether the real launcher restarts a winner's newcomer while a rival charter is pending.
 - An absent route's owner still stops a CSV run, and a file's payments by other owners' routes.
 - The commands date a draft by their own clock.
+- A feed's cursor names no chain. After a forced recovery that lost blocks, a stream or a feed's reader may skip the entries that take their numbers. `follow` compares only its last row.
+- A claim that was signed while retired keys fooled a gateway may still run after the handover, and pay twice.
+- The keys of n − f retired executors may halt an executor that lacks the handover, for good.
 - A Java client whose key was replaced only times out, and `obstacle()` stays empty.
