@@ -102,4 +102,5 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 - A feed's cursor names no chain. After a forced recovery that lost blocks, a stream or a feed's reader may skip the entries that take their numbers. `follow` compares only its last row.
 - A claim that was signed while retired keys fooled a gateway may still run after the handover, and pay twice.
 - The keys of n − f retired executors may halt an executor that lacks the handover, for good.
+- In the first epoch, f + 1 executors' keys can give a true block a false height. By reading, that raises a false alarm of a fork at holders, and deletes nothing.
 - A Java client whose key was replaced only times out, and `obstacle()` stays empty.

@@ -1417,3 +1417,5 @@ Second readers found these as strict, except that the first left a gap, which th
 | `InterbankIT` fails at once if a file ends before its owner is asked | As strict. It can still fail under load |
 | The fuzzer's recording makes a `Chunk` by hand, since its run no longer happens to send one | As strict for `ExtremeMessagesTest`, where no request awaits the sample, so its bytes were never read. It did take true chunks from the other targets' seeds. The run now forces a snapshot. In 60 seeds, only `Ancestors` and its request were then ever missing, twice, so they are made by hand too |
 | Edits in `RacingRuns`, `Paying` and the nemesis name their version, and the test of a file dated ahead is gone ([B2091](bugs/B2091-a-removed-row-was-paid.md)). Tests' `ibans.csv` have a line end | As strict about money. Two demands went with the contract, and the nemesis always looks the version up, so it cannot catch B2091 |
+| `ClientLimitsTest` no longer demands that a member over its quota is blamed (B2331) | **Weaker:** it missed one member starving another's new watch. The reader's own patch restores that. Neither form asserts the bound on memory |
+| `InterbankIT` repeats a file until its slow owner is asked, and the lying proxy records only bodies that were posted | As strict. The former still does not check the local file's status |

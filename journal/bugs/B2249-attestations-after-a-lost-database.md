@@ -25,3 +25,5 @@ An answer reads the blocks' records too, so it leaves out those that have yet to
 
 `LostDatabaseTest`'s two tests of attestations, and `ClosedHistoryTest.attestationsAreStillServedAfterTheLossOfTheDatabase`, failed before.
 On real processes, an executor's database was damaged at about height 338, and it came back by a snapshot at 1,095. An audit to height 1,113 got 358 of its roots.
+
+Independent testing found that the first fix skipped a page of attestations while the records had a gap. `StoredBlocksTest` failed for that, and now passes.

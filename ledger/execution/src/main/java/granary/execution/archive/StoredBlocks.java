@@ -160,7 +160,9 @@ public final class StoredBlocks {
             if (!ofChain.isEmpty() || records.isEmpty()) {
                 return ofChain;
             }
-            next = records.getLast().height() + 1;
+            long compared = Math.min(
+                    signed.getLast().statement().height(), records.getLast().height());
+            next = Math.max(records.getFirst().height(), compared + 1);
         }
     }
 

@@ -154,11 +154,14 @@ class ClientLimitsTest {
         greedy.watch(executor, oldest);
         world.runFor(100);
         fillQuotaOf(greedy);
+        Transaction later = layer.transfer(1, 2, 7);
+        client.watch(executor, later);
+        world.runFor(100);
 
-        layer.order(transfer, oldest);
+        layer.order(transfer, later, oldest);
         world.runFor(1000);
 
-        assertThat(client.receipts()).extracting(Receipt::outcome).containsExactly(Outcome.SETTLED);
+        assertThat(client.receipts()).extracting(Receipt::outcome).containsExactly(Outcome.SETTLED, Outcome.SETTLED);
         assertThat(greedy.receipts()).isEmpty();
     }
 
