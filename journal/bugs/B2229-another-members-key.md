@@ -26,7 +26,7 @@ An outcome counts only from the member that the caller gave, or that the caller'
 
 A program that calls `keyOutcome` before any `transfer` needs the option `member`.
 
-Without that option, `transfer` still trusts a member that the payer has trusted: one whose gateway once signed an equal payment with the payer's key, or on a ledger of 0.2 the account's manager.
+Without that option, `transfer` still trusted the account's manager on a ledger of 0.2, and a member that once had the payer's key. That is [B2380](B2380-transfer-trusted-a-former-member.md).
 
 ## Test
 

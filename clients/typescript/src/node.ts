@@ -1,5 +1,5 @@
 /** What needs a file system, and so is not in the browser's bundle. */
-import { mkdir, open, readdir, readFile, rm, stat } from 'node:fs/promises';
+import { mkdir, open, readdir, readFile, rm, stat, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { fromHex, type Hex } from './codec/bytes.ts';
@@ -7,7 +7,7 @@ import { parseJson, textIn } from './codec/json.ts';
 import { encode, hash, i32, i64, struct, text } from './codec/layout.ts';
 import { type Signer, signerFromSeed } from './crypto/ed25519.ts';
 import { wellFormed } from './errors.ts';
-import type { FloorStore } from './gateway/floor.ts';
+import { bindingPart, type FloorStore } from './gateway/floor.ts';
 import { Genesis } from './ledger/genesis.ts';
 
 export async function readGenesis(file: string): Promise<Genesis> {
@@ -21,21 +21,37 @@ export async function readKey(file: string): Promise<Signer> {
 
 /**
  * Keeps one network's floor in a folder, as the name of an empty file. A higher one is made before a lower one is
- * removed, so processes can share the folder without a lock, and no crash can lower the floor.
+ * removed, so processes can share the folder without a lock, and no crash can lower the floor. A second file,
+ * `HEIGHT.EPOCH`, marks the epoch, so that earlier releases can still share the folder.
  */
 export function folderFloor(folder: string): FloorStore {
-  const heights = async () => {
+  const files = async () => {
     const made = await mkdir(folder, { recursive: true });
     if (made !== undefined) await sync(dirname(made), 'r');
-    return (await readdir(folder)).filter((name) => /^\d+$/.test(name)).map(Number);
+    return (await readdir(folder))
+      .filter((name) => /^\d+(\.(\d+|any))?$/.test(name))
+      .map((name) => ({ name, height: Number.parseInt(name, 10), mark: name.split('.')[1] }));
   };
   return {
-    load: async () => Math.max(0, ...(await heights())),
-    async raise(height) {
-      const lower = (await heights()).filter((kept) => kept < height);
+    async load(ends = []) {
+      const all = await files();
+      const marked = new Set(all.filter(({ mark }) => mark).map(({ height }) => height));
+      const heights = all
+        .filter(({ height, mark }) => mark || !marked.has(height))
+        .map(({ height, mark = 'any' }) => bindingPart(height, mark === 'any' ? undefined : Number(mark), ends));
+      return Math.max(0, ...heights);
+    },
+    async raise(height, epoch) {
+      const own = String(epoch ?? 'any');
+      const lower = (await files()).filter((kept) => kept.height < height);
+      await writeFile(join(folder, `${height}.${own}`), '');
       await sync(join(folder, String(height)), 'a');
       await sync(folder, 'r');
-      await Promise.all(lower.map((kept) => rm(join(folder, String(kept)), { force: true })));
+      // A mark goes after its plain file, which alone would bind for ever.
+      for (const removed of [undefined, own]) {
+        const some = lower.filter(({ mark }) => mark === removed);
+        await Promise.all(some.map(({ name }) => rm(join(folder, name), { force: true })));
+      }
     },
   };
 }

@@ -1,10 +1,14 @@
 import assert from 'node:assert/strict';
+import { mkdtemp, rm, writeFile } from 'node:fs/promises';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
 import { describe, test } from 'node:test';
 import { decode, encode, list, u8 } from '../src/codec/layout.ts';
 import { Signatures } from '../src/crypto/quorum.ts';
 import { isVerdict } from '../src/errors.ts';
 import {
   type FileVerdict,
+  type FloorStore,
   fromBase64,
   fromHex,
   GatewayLiedError,
@@ -25,9 +29,11 @@ import {
 } from '../src/index.ts';
 import { Handover } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
+import { folderFloor } from '../src/node.ts';
 import { FeedProof } from '../src/proof/feed.ts';
 import { checkExpiry, Receipt } from '../src/proof/receipt.ts';
 import { RecordProof } from '../src/proof/register.ts';
+import { accountReply, NOW_MILLIS, payerReply, tipReply } from './sample-ledger.ts';
 import { GENESIS, rowsOf, sampleKey } from './vectors.ts';
 
 const ROWS = rowsOf('docs/vectors/epochs.csv').map(
@@ -146,6 +152,78 @@ describe('a client', () => {
 
     assert.ok(answer.status === 'settled' && !answer.historic);
     assert.equal(client.genesis.epoch.number, 1);
+  });
+
+  const FORGED_HEIGHT = 2 ** 24;
+
+  /** Its gateway forges a height for account 2, with the first epoch's keys, and is otherwise honest. */
+  function clientAtFloor(known: string, floor?: FloorStore) {
+    const gateway: typeof fetch = async (url) => {
+      const { pathname, searchParams } = new URL(String(url));
+      if (pathname === '/v1/handovers') return Response.json({ handovers: handoversIn(row('handovers', 'first')) });
+      if (pathname === '/v1/accounts/2') return Response.json(accountReply(FORGED_HEIGHT, 0n, nowMillis));
+      if (Number(searchParams.get('floor')) > book.seal.attestation.height)
+        return Response.json({ code: 'below-floor' }, { status: 503 });
+      return tipReply(url) ?? Response.json({ proof: toBase64(encode(RecordProof, book)) });
+    };
+    return new GranaryClient({
+      genesis: knowing(known),
+      gateway: 'http://gateway.test',
+      fetch: gateway,
+      now: () => nowMillis,
+      floor,
+    });
+  }
+
+  test('comes down from a height that a handover rules out (B2381)', async (context) => {
+    const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
+    context.after(() => rm(folder, { recursive: true }));
+    const running = clientAtFloor('');
+    await running.account(2);
+    await clientAtFloor('', folderFloor(folder)).account(2);
+
+    for (const client of [running, clientAtFloor('', folderFloor(folder))]) {
+      await assert.rejects(client.book(0, BRIEFLY), NoAnswerError);
+      const { height } = await client.book(0, { timeoutMillis: 10_000 });
+      assert.equal(await client.floor(), height);
+    }
+    assert.equal(await clientAtFloor('first', folderFloor(folder)).floor(), book.seal.attestation.height);
+  });
+
+  test('keeps a height whose epoch it was not told', async (context) => {
+    const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
+    context.after(() => rm(folder, { recursive: true }));
+    const afterHandover = () => clientAtFloor('first', folderFloor(folder)).floor();
+    const client = clientAtFloor('', folderFloor(folder));
+
+    await writeFile(join(folder, '1000000'), '');
+    assert.equal(await afterHandover(), 1_000_000);
+    await client.raiseFloor(2_000_000);
+    await client.account(2);
+    assert.equal(await afterHandover(), 2_000_000);
+  });
+
+  test("reads a payer's scale again after a handover (B2381)", async () => {
+    const genesis = knowing('');
+    const sent: unknown[] = [];
+    const gateway: typeof fetch = async (url, init) => {
+      if (init?.body) sent.push(init.body);
+      return tipReply(url) ?? payerReply(url) ?? Response.json({}, { status: 403 });
+    };
+    const client = new GranaryClient({
+      genesis,
+      gateway: 'http://gateway.test',
+      fetch: gateway,
+      now: () => NOW_MILLIS,
+      member: 0,
+    });
+    const order = { from: 1n, to: 2n, amount: 500n };
+
+    await client.transfer('before', order);
+    genesis.learn(handoversIn(row('handovers', 'first')));
+    await client.transfer('after', order, BRIEFLY);
+
+    assert.equal(sent.length, 1, 'an amount was sent in a scale that only retired keys vouch for');
   });
 
   test('says that it is too old for a later version, and calls nobody a liar', async () => {

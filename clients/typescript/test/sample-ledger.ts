@@ -72,6 +72,30 @@ export function accountReply(height: number, balance: bigint, timeMillis = NOW_M
   return { proof: toBase64(registerOf(accounts, height, timeMillis)({ type: 'account', number: 2n }, 2)) };
 }
 
+/** What a gateway says of account 1, which is under this key, and of its asset. */
+export function payerReply(url: unknown, key = sampleKey('account:1').publicKey): Response | undefined {
+  const asset = 'UNIT@0';
+  const keys = { threshold: 1, keys: [key] };
+  const records: RegisterRecord[] = [
+    {
+      type: 'account',
+      number: 1n,
+      member: 0,
+      asset,
+      status: 'open',
+      issuer: false,
+      keys,
+      balance: 0n,
+      held: 0n,
+      entries: ZERO_HASH,
+    },
+    { type: 'asset', id: asset, goods: { type: 'currency', name: 'Unit', scale: 2 }, issuer: 0n, issued: 0n },
+  ];
+  const slot = ['/v1/accounts/1', `/v1/assets/${asset}`].indexOf(new URL(String(url)).pathname);
+  const record = records[slot];
+  return record && Response.json({ proof: toBase64(registerOf(records)(record as RecordKey, slot)) });
+}
+
 export function receiptOf(key: TransactionKey, outcome: Outcome, height: number, sealedMillis = NOW_MILLIS): Receipt {
   const result = { key, outcome };
   const resultsRoot = hashOf('leaf', Result, result);

@@ -2,10 +2,11 @@ import { fromHex, toBase64 } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { printJson } from '../codec/json.ts';
 import { encode, i64 } from '../codec/layout.ts';
-import { holds, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
+import { holds, isVerdict, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
 import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
 import { type AssetId, formatAmount } from '../ledger/asset.ts';
 import type { Entry } from '../ledger/entry.ts';
+import type { Epoch } from '../ledger/epoch.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey, windowOf } from '../ledger/id.ts';
 import type { HoldId } from '../ledger/operation.ts';
@@ -17,7 +18,7 @@ import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn, requirePresent } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
-import { askAcrossEpochs } from './handovers.ts';
+import { askAcrossEpochs, fetchHandovers } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
 import { isWorthRetrying, Link, pause, proofIn, type Question, type Reply } from './link.ts';
 import { MAX_SEAL_AGE_MILLIS, OrderersTime } from './orderers-time.ts';
@@ -47,7 +48,8 @@ export interface ClientOptions {
 
 interface Payer {
   readonly scale: number;
-  readonly manager: number;
+  readonly keys: Account['keys'];
+  readonly readIn: Epoch;
 }
 
 export interface CallOptions {
@@ -71,11 +73,12 @@ export class GranaryClient {
   readonly #orderersTime: OrderersTime;
   readonly #payers = new Map<bigint, Payer>();
   #member: number | undefined;
+  #mayLackHandover = false;
 
   constructor(options: ClientOptions) {
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
-    this.#floor = new Floor(options.floor);
+    this.#floor = new Floor(this.genesis, options.floor);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
@@ -117,7 +120,7 @@ export class GranaryClient {
     wellFormed(/^[ -~]{1,255}$/.test(key), 'a payment key has 1 to 255 ASCII characters');
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
     const answer = await this.#keyed(options, async (signal) => {
-      const { scale, manager } = await this.#payer(order.from, { ...options, signal });
+      const { scale, keys } = await this.#payer(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale);
       const { from, to, reference } = order;
       return {
@@ -126,7 +129,7 @@ export class GranaryClient {
         headers: { 'Idempotency-Key': JSON.stringify(key) },
         body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
         believe: (reply) =>
-          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, manager } }),
+          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } }),
       };
     });
     if ('transaction' in answer) this.#member ??= answer.transaction.body.claim?.member;
@@ -218,8 +221,7 @@ export class GranaryClient {
     entry: Pick<Entry, 'account' | 'sequence'>,
     options?: CallOptions,
   ): Promise<{ value: PaymentFile; proof: Uint8Array }> {
-    const floor = await this.#floor.height();
-    const believe = async (reply: Reply, deadline: AbortSignal) => {
+    const believeAt = (floor: number) => async (reply: Reply, deadline: AbortSignal) => {
       const hex = (reply.proof as Reply | undefined)?.payment;
       if (typeof hex !== 'string') return undefined;
       const proof = fromHex(hex);
@@ -233,15 +235,39 @@ export class GranaryClient {
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false&floor=${floor}`;
-    const read = await within(options, (deadline) => this.#ask({ about, path, believe }, deadline));
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false`;
+    const read = await this.#askAtFloor({ about, path }, believeAt, options);
     // A later entry can prove the transaction's entries beside an account that was read before them.
-    await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
+    await this.#floor.raiseToProven(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
   }
 
   #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
     return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  }
+
+  /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
+  #askAtFloor<T>(
+    request: Omit<Question<T>, 'believe'>,
+    believeAt: (floor: number) => Question<T>['believe'],
+    options?: CallOptions,
+  ): Promise<T> {
+    return within(options, async (deadline) => {
+      if (this.#mayLackHandover) {
+        this.#mayLackHandover = false;
+        await fetchHandovers(this.#link, this.genesis, deadline).catch((error) => {
+          // The read may succeed without them.
+          if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
+        });
+      }
+      const floor = await this.#floor.height();
+      const path = `${request.path}${request.path.includes('?') ? '&' : '?'}floor=${floor}`;
+      try {
+        return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
+      } finally {
+        this.#mayLackHandover ||= deadline.aborted && floor > 0;
+      }
+    });
   }
 
   #askOutcome<T extends Answer | KeyedAnswer>(question: Question<T>, signal: AbortSignal): Promise<T> {
@@ -274,22 +300,23 @@ export class GranaryClient {
   ): Promise<KeyedAnswer> {
     try {
       const answer = await within(options, async (deadline) => this.#askOutcome(await question(deadline), deadline));
-      if ('height' in answer) await this.#floor.raise(answer.height);
+      if ('height' in answer) await this.#floor.raiseToProven(answer.height);
       return answer;
     } catch (cause) {
       return { status: 'unknown', cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
 
-  /** An account never changes its asset or its member, nor an asset its scale. */
+  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
   async #payer(number: bigint, options: CallOptions): Promise<Payer> {
     const known = this.#payers.get(number);
-    if (known !== undefined) return known;
+    const readIn = this.genesis.epoch;
+    if (known?.readIn === readIn && this.#member !== undefined) return known;
     const { value: account } = await this.account(number, options);
     const asset = account && (await this.asset(account.asset, options)).value;
     wellFormed(account !== undefined && asset !== undefined, `there is no account ${number}`);
     if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, manager: account.member };
+    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
     this.#payers.set(number, payer);
     return payer;
   }
@@ -312,8 +339,7 @@ export class GranaryClient {
     options?: CallOptions,
     maxBytes?: number,
   ) {
-    const floor = await this.#floor.height();
-    const believe = async (reply: Reply, deadline: AbortSignal) => {
+    const believeAt = (floor: number) => async (reply: Reply, deadline: AbortSignal) => {
       const read = verify(reply);
       if (read === undefined) return undefined;
       requirePresent(read.historic);
@@ -323,9 +349,8 @@ export class GranaryClient {
       await this.#orderersTime.require(read.timeMillis, deadline);
       return read;
     };
-    const atFloor = `${path}${path.includes('?') ? '&' : '?'}floor=${floor}`;
-    const read = await within(options, (deadline) => this.#ask({ about, path: atFloor, believe, maxBytes }, deadline));
-    await this.#floor.raise(read.height);
+    const read = await this.#askAtFloor({ about, path, maxBytes }, believeAt, options);
+    await this.#floor.raiseToProven(read.height);
     return read;
   }
 
@@ -334,7 +359,7 @@ export class GranaryClient {
     const believe = (reply: Reply) => answerIn(this.genesis, key, reply);
     try {
       const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
-      if (answer.status !== 'expired') await this.#floor.raise(answer.height);
+      if (answer.status !== 'expired') await this.#floor.raiseToProven(answer.height);
       return answer;
     } catch (cause) {
       return { status: 'unknown', key, cause: cause instanceof Error ? cause : new Error(String(cause)) };

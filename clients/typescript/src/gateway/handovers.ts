@@ -32,7 +32,7 @@ function hasAbsence(reply: Reply): boolean {
   return ((reply.result ?? reply) as Reply).absence !== undefined;
 }
 
-async function fetchHandovers(link: Link, genesis: Genesis, deadline: AbortSignal): Promise<void> {
+export async function fetchHandovers(link: Link, genesis: Genesis, deadline: AbortSignal): Promise<void> {
   // The newest known handover is asked for too, in case its successor follows a rival of it.
   const path = `/v1/handovers?after=${Math.max(0, genesis.epoch.number - 1)}`;
   const { status, reply } = await link.exchange({ path, maxBytes: MAX_BYTES }, deadline);

@@ -1,6 +1,7 @@
 import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
+import type { Account } from '../ledger/records.ts';
 import { Transaction } from '../ledger/transaction.ts';
 import { usesId } from '../proof/receipt.ts';
 import { answerIn, type ProvenAnswer } from './answer.ts';
@@ -27,8 +28,8 @@ export interface KeyedQuestion {
   readonly key: string;
   /** The gateway's member, if that is known. */
   readonly member: number | undefined;
-  /** What was ordered, and the member that manages the paying account. */
-  readonly order?: TransferOrder & { readonly manager: number };
+  /** What was ordered, and the paying account's present keys. */
+  readonly order?: TransferOrder & { readonly keys: Account['keys'] };
 }
 
 /** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
@@ -43,18 +44,18 @@ export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuesti
   const isOrdered = asked.order === undefined || pays(transaction, asked.order);
   holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = memberNamedBy(genesis, transaction, answer, asked) === member;
+  const isPayers = memberNamedBy(transaction, answer, asked) === member;
   requirePayersMember(member, asked, isPayers);
   return { ...answer, transaction, member };
 }
 
 /** The member whose key a transaction used, if the ledger shows that the caller's own payer signed it. */
-function memberNamedBy(genesis: Genesis, { body }: Transaction, answer: ProvenAnswer, { order }: KeyedQuestion) {
+function memberNamedBy({ body }: Transaction, answer: ProvenAnswer, { order }: KeyedQuestion) {
   if (order === undefined || body.origin !== order.from || answer.status === 'expired') return undefined;
   if (answer.status === 'refused' && !usesId(answer.outcome)) return undefined;
-  if (body.claim) return body.claim.member;
-  // Only release 0.2 paid a key without a claim.
-  return genesis.predatesPaymentKeys ? order.manager : undefined;
+  // A former key may have been in the hands of a member that the payer has left.
+  const signed = order.keys.keys.filter((key) => body.signers.includes(key));
+  return signed.length >= order.keys.threshold ? body.claim?.member : undefined;
 }
 
 function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {

@@ -65,7 +65,7 @@ const Founding = struct({
   accountsHash: hash,
   capacity: Capacity,
 });
-type Founding = ValueOf<typeof Founding> & { volumeBlocks: number; predatesPaymentKeys: boolean };
+type Founding = ValueOf<typeof Founding> & { volumeBlocks: number };
 
 /** The length of a volume is hashed only if it is not the standard one. */
 const WithShortVolumes = struct({ founding: Founding, volumeBlocks: i32 });
@@ -120,11 +120,6 @@ export class Genesis {
       return signature === undefined || !verifySignature(clientKey, agreement, signature);
     });
     return { genesis, missing: missing.map((member) => member.name) };
-  }
-
-  /** Whether release 0.2 wrote the file. */
-  get predatesPaymentKeys(): boolean {
-    return this.#founding.predatesPaymentKeys;
   }
 
   /** The newest epoch that is known. */
@@ -209,7 +204,6 @@ function readFounding(file: JsonObject): Founding {
     accounts: numberIn(file, 'accounts'),
     accountsHash: hexIn(file, 'accounts_hash', 32),
     capacity: readCapacity(objectIn(file, 'capacity')),
-    predatesPaymentKeys: file.payment_keys === undefined,
     volumeBlocks: file.volume_blocks === undefined ? STANDARD_VOLUME_BLOCKS : numberIn(file, 'volume_blocks'),
   };
 }

@@ -4820,28 +4820,47 @@ function epochOfExpiry(genesis, key, executors) {
 }
 
 // src/gateway/floor.ts
+function bindingPart(height, epoch, ends) {
+  return epoch === void 0 ? height : Math.min(height, ends[epoch] ?? height);
+}
 var Floor = class {
-  constructor(store) {
+  constructor(genesis, store) {
+    this.genesis = genesis;
     this.store = store;
   }
+  genesis;
   store;
-  #height = 0;
-  #keptHeight = 0;
+  #byEpoch = /* @__PURE__ */ new Map();
+  #loaded = { height: 0, inEpoch: 0 };
   async height() {
-    this.#note(await this.store?.load() ?? 0);
-    return this.#height;
+    const inEpoch = this.genesis.epoch.number;
+    const ends = Array.from({ length: inEpoch }, (_, ended) => this.genesis.epochAt(ended + 1).opening.height);
+    if (this.#loaded.inEpoch !== inEpoch) this.#loaded = { height: 0, inEpoch };
+    const loaded = this.#loaded;
+    const stored = checkedHeight(await this.store?.load(ends) ?? 0);
+    loaded.height = Math.max(loaded.height, stored);
+    return Math.max(
+      loaded.height,
+      ...[...this.#byEpoch].map(([epoch, { height }]) => bindingPart(height, epoch, ends))
+    );
   }
-  async raise(height) {
-    this.#note(height);
-    if (height <= this.#keptHeight) return;
-    await this.store?.raise(height);
-    this.#keptHeight = Math.max(this.#keptHeight, height);
+  /** Notes a height that has just been proven. */
+  raiseToProven(height) {
+    return this.raise(height, this.genesis.epoch.number);
   }
-  #note(height) {
-    if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
-    this.#height = Math.max(this.#height, height);
+  async raise(height, epoch) {
+    const seen = this.#byEpoch.get(epoch) ?? { height: 0, keptHeight: 0 };
+    seen.height = Math.max(seen.height, checkedHeight(height));
+    this.#byEpoch.set(epoch, seen);
+    if (height <= seen.keptHeight) return;
+    await this.store?.raise(height, epoch);
+    seen.keptHeight = Math.max(seen.keptHeight, height);
   }
 };
+function checkedHeight(height) {
+  if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
+  return height;
+}
 
 // src/gateway/handovers.ts
 var MAX_BYTES3 = 64 * 2 ** 20;
@@ -4902,15 +4921,15 @@ function keyedAnswerIn(genesis, reply, asked) {
   const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
   holds(isOrdered, "wrong-subject", "the transaction is another payment");
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = memberNamedBy(genesis, transaction, answer, asked) === member;
+  const isPayers = memberNamedBy(transaction, answer, asked) === member;
   requirePayersMember(member, asked, isPayers);
   return { ...answer, transaction, member };
 }
-function memberNamedBy(genesis, { body }, answer, { order }) {
+function memberNamedBy({ body }, answer, { order }) {
   if (order === void 0 || body.origin !== order.from || answer.status === "expired") return void 0;
   if (answer.status === "refused" && !usesId(answer.outcome)) return void 0;
-  if (body.claim) return body.claim.member;
-  return genesis.predatesPaymentKeys ? order.manager : void 0;
+  const signed = order.keys.keys.filter((key) => body.signers.includes(key));
+  return signed.length >= order.keys.threshold ? body.claim?.member : void 0;
 }
 function answerWithoutTransaction(genesis, result, asked) {
   if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
@@ -5002,10 +5021,11 @@ var GranaryClient = class {
   #orderersTime;
   #payers = /* @__PURE__ */ new Map();
   #member;
+  #mayLackHandover = false;
   constructor(options) {
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
-    this.#floor = new Floor(options.floor);
+    this.#floor = new Floor(this.genesis, options.floor);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
@@ -5042,7 +5062,7 @@ var GranaryClient = class {
     wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
     const answer = await this.#keyed(options, async (signal) => {
-      const { scale: scale2, manager } = await this.#payer(order.from, { ...options, signal });
+      const { scale: scale2, keys } = await this.#payer(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale2);
       const { from, to, reference } = order;
       return {
@@ -5050,7 +5070,7 @@ var GranaryClient = class {
         path: "/v1/transfers?voucher=true",
         headers: { "Idempotency-Key": JSON.stringify(key) },
         body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, manager } })
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } })
       };
     });
     if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
@@ -5124,8 +5144,7 @@ var GranaryClient = class {
    * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
    */
   async receipt(entry, options) {
-    const floor = await this.#floor.height();
-    const believe = async (reply, deadline) => {
+    const believeAt = (floor) => async (reply, deadline) => {
       const hex2 = reply.proof?.payment;
       if (typeof hex2 !== "string") return void 0;
       const proof = fromHex(hex2);
@@ -5139,13 +5158,31 @@ var GranaryClient = class {
       return { value, proof };
     };
     const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false&floor=${floor}`;
-    const read = await within(options, (deadline) => this.#ask({ about, path, believe }, deadline));
-    await this.#floor.raise(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false`;
+    const read = await this.#askAtFloor({ about, path }, believeAt, options);
+    await this.#floor.raiseToProven(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
   }
   #ask(question, deadline) {
     return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  }
+  /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
+  #askAtFloor(request, believeAt, options) {
+    return within(options, async (deadline) => {
+      if (this.#mayLackHandover) {
+        this.#mayLackHandover = false;
+        await fetchHandovers(this.#link, this.genesis, deadline).catch((error) => {
+          if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
+        });
+      }
+      const floor = await this.#floor.height();
+      const path = `${request.path}${request.path.includes("?") ? "&" : "?"}floor=${floor}`;
+      try {
+        return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
+      } finally {
+        this.#mayLackHandover ||= deadline.aborted && floor > 0;
+      }
+    });
   }
   #askOutcome(question, signal) {
     const believe = async (reply) => {
@@ -5171,21 +5208,22 @@ var GranaryClient = class {
   async #keyed(options, question) {
     try {
       const answer = await within(options, async (deadline) => this.#askOutcome(await question(deadline), deadline));
-      if ("height" in answer) await this.#floor.raise(answer.height);
+      if ("height" in answer) await this.#floor.raiseToProven(answer.height);
       return answer;
     } catch (cause) {
       return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
-  /** An account never changes its asset or its member, nor an asset its scale. */
+  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
   async #payer(number, options) {
     const known = this.#payers.get(number);
-    if (known !== void 0) return known;
+    const readIn = this.genesis.epoch;
+    if (known?.readIn === readIn && this.#member !== void 0) return known;
     const { value: account } = await this.account(number, options);
     const asset = account && (await this.asset(account.asset, options)).value;
     wellFormed(account !== void 0 && asset !== void 0, `there is no account ${number}`);
     if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, manager: account.member };
+    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
     this.#payers.set(number, payer);
     return payer;
   }
@@ -5199,8 +5237,7 @@ var GranaryClient = class {
     );
   }
   async #read(about, path, verify, options, maxBytes) {
-    const floor = await this.#floor.height();
-    const believe = async (reply, deadline) => {
+    const believeAt = (floor) => async (reply, deadline) => {
       const read2 = verify(reply);
       if (read2 === void 0) return void 0;
       requirePresent(read2.historic);
@@ -5209,9 +5246,8 @@ var GranaryClient = class {
       await this.#orderersTime.require(read2.timeMillis, deadline);
       return read2;
     };
-    const atFloor = `${path}${path.includes("?") ? "&" : "?"}floor=${floor}`;
-    const read = await within(options, (deadline) => this.#ask({ about, path: atFloor, believe, maxBytes }, deadline));
-    await this.#floor.raise(read.height);
+    const read = await this.#askAtFloor({ about, path, maxBytes }, believeAt, options);
+    await this.#floor.raiseToProven(read.height);
     return read;
   }
   async #answer(key, request, options) {
@@ -5219,7 +5255,7 @@ var GranaryClient = class {
     const believe = (reply) => answerIn(this.genesis, key, reply);
     try {
       const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
-      if (answer.status !== "expired") await this.#floor.raise(answer.height);
+      if (answer.status !== "expired") await this.#floor.raiseToProven(answer.height);
       return answer;
     } catch (cause) {
       return { status: "unknown", key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
@@ -5489,10 +5525,6 @@ var Genesis = class _Genesis {
     });
     return { genesis, missing: missing.map((member) => member.name) };
   }
-  /** Whether release 0.2 wrote the file. */
-  get predatesPaymentKeys() {
-    return this.#founding.predatesPaymentKeys;
-  }
   /** The newest epoch that is known. */
   get epoch() {
     return this.epochAt(this.#epochs.length - 1);
@@ -5564,7 +5596,6 @@ function readFounding(file) {
     accounts: numberIn(file, "accounts"),
     accountsHash: hexIn(file, "accounts_hash", 32),
     capacity: readCapacity(objectIn(file, "capacity")),
-    predatesPaymentKeys: file.payment_keys === void 0,
     volumeBlocks: file.volume_blocks === void 0 ? STANDARD_VOLUME_BLOCKS : numberIn(file, "volume_blocks")
   };
 }

@@ -1,0 +1,67 @@
+/** B2380. Member 0 vouches that an old payment, which equals the order, is the outcome of a new key. */
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { hash } from '../src/codec/layout.ts';
+import { KeyVoucher } from '../src/gateway/voucher.ts';
+import { Genesis, GranaryClient, Transaction, toBase64, toHex } from '../src/index.ts';
+import { authorise, keyOf } from '../src/ledger/transaction.ts';
+import { NOW_MILLIS, payerReply, receiptOf, receiptReply, tipReply, transfer } from './sample-ledger.ts';
+import { GENESIS, GENESIS_JSON, sampleKey } from './vectors.ts';
+
+const MEMBER = sampleKey('member:0');
+const PAYER = sampleKey('account:1');
+const unclaimed = await transfer(9n);
+
+async function claimed(): Promise<Transaction> {
+  const name = '01'.repeat(16);
+  const claim = {
+    member: 0,
+    log: 'requests',
+    memberKey: MEMBER.publicKey,
+    sinceMillis: 0n,
+    keys: [name],
+    fingerprint: name,
+    detail: new Uint8Array(),
+  } as const;
+  const body = { ...unclaimed.body, claim };
+  const [payers] = await authorise(GENESIS, [body], PAYER);
+  assert.ok(payers);
+  const signature = toHex(await MEMBER.sign(GENESIS.bytesToSign('claims', hash, keyOf(body).bodyHash)));
+  return Transaction.of(body, [payers, { ...payers, signature }]);
+}
+
+async function statusOf(old: Transaction, presentKey: string, options: { genesis?: Genesis; member?: number } = {}) {
+  const statement = { member: 0, key: 'february', outcome: 'settled', bodyHash: old.key.bodyHash };
+  const signature = toHex(await MEMBER.sign(GENESIS.bytesToSign('keyVoucher', KeyVoucher, statement)));
+  const reply = {
+    ...receiptReply(receiptOf(old.key, 'settled', 3)),
+    transaction: toBase64(old.bytes),
+    outcome: 'settled',
+    voucher: { member: 0, epoch: 0, signature },
+  };
+  const gateway: typeof fetch = async (url) => tipReply(url) ?? payerReply(url, presentKey) ?? Response.json(reply);
+  const client = new GranaryClient({
+    genesis: GENESIS,
+    gateway: 'http://gateway.test',
+    fetch: gateway,
+    now: () => NOW_MILLIS,
+    ...options,
+  });
+  return (await client.transfer('february', { from: 1n, to: 2n, amount: 9n })).status;
+}
+
+test("a member that the payer's former key named is not taken for the payer's", async () => {
+  const old = await claimed();
+  const next = sampleKey('next').publicKey;
+
+  assert.equal(await statusOf(old, PAYER.publicKey), 'settled');
+  assert.equal(await statusOf(old, next, { member: 0 }), 'settled');
+  assert.equal(await statusOf(old, next), 'unknown');
+});
+
+test("nor is the account's manager, on a ledger that release 0.2 founded", async () => {
+  const { genesis } = Genesis.inspect(JSON.stringify({ ...JSON.parse(GENESIS_JSON), payment_keys: undefined }));
+
+  assert.equal(await statusOf(unclaimed, PAYER.publicKey, { genesis, member: 0 }), 'settled');
+  assert.equal(await statusOf(unclaimed, PAYER.publicKey, { genesis }), 'unknown');
+});
