@@ -348,6 +348,20 @@ class InterbankIT extends GatewayFixture {
         assertThat(initiate("declined", routed, domestic, tooLarge)).isEqualTo("PART ACSC ACSC RJCT ED05");
     }
 
+    @Test
+    void aFileBeyondARouteTokensCeilingIsPendingUntilTheOwnerAllowsIt() throws IOException {
+        south.offerRouteTo(north);
+        Path token = north.terminal.dir().resolve("token");
+        var first = new BankMessage.Payment("A", south.customer, "2.00");
+        var second = new BankMessage.Payment("B", south.customer, "2.00");
+        var tooLarge = new BankMessage.Payment("C", south.customer, "600.00");
+
+        Files.writeString(token, south.token("low --may route --ceiling " + south.asset + "=3"));
+        assertThat(initiate("ceiling", first, second, tooLarge)).isEqualTo("PDNG PDNG ED05 PDNG ED05 RJCT ED05");
+        Files.writeString(token, south.token("high --may route --ceiling " + south.asset + "=4"));
+        assertThat(initiate("ceiling", first, second, tooLarge)).isEqualTo("PART ACSC ACSC RJCT ED05");
+    }
+
     /** B2371. */
     @Test
     void anOwnerThatIsAwayHoldsUpNoPaymentWithinTheBank() throws IOException {
@@ -487,7 +501,7 @@ class InterbankIT extends GatewayFixture {
         }
     }
 
-    /** B2378. */
+    /** B2378, and B2379: the proxy passes on none of the owner's headers. */
     @Test
     void aPayersRekeyWhileTheOwnerIsAskedEndsNoTransfer() throws IOException {
         south.offerRouteTo(north);
@@ -966,9 +980,6 @@ class InterbankIT extends GatewayFixture {
                 while (System.nanoTime() - dueNanos < 0) {
                     LockSupport.parkNanos(dueNanos - System.nanoTime());
                 }
-                answer.headers()
-                        .firstValue("Retry-After")
-                        .ifPresent(value -> exchange.getResponseHeaders().set("Retry-After", value));
                 exchange.sendResponseHeaders(answer.statusCode(), answer.body().length);
                 exchange.getResponseBody().write(answer.body());
             }

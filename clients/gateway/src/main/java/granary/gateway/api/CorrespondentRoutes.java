@@ -10,6 +10,7 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
@@ -32,6 +33,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 
 /** The HTTP route by which a correspondent bank signs the second leg of other members' payments. It submits nothing. */
 public record CorrespondentRoutes(
@@ -42,15 +44,15 @@ public record CorrespondentRoutes(
         routes.post("/v1/routes/sign", admission.admit(RequestClass.ROUTING, this::sign, "wait"));
     }
 
-    /** A refusal that rests on this replica's clock, keys or routes says that it may pass. */
+    /** A refusal says that it is lasting, unless it rests on this replica's clock, keys or routes. */
     private void sign(ApiCall call) {
         try {
             checkAndSign(call);
         } catch (TradeException declined) {
-            if (declined.isLocal()) {
-                call.context().header("Retry-After", "1");
+            if (declined.isLocal() || declined.reason() == TradeException.Reason.UNANSWERED) {
+                throw declined;
             }
-            throw declined;
+            throw ErrorMapper.foreseen(declined).orElseThrow().with("lasting", BooleanNode.TRUE);
         }
     }
 

@@ -162,8 +162,7 @@ public final class RouteGateway {
             String declines = "the route's gateway at " + url + " declines: " + detail;
             // Only a lasting 422 is about the payments. Any other status is about this folder's token or address for
             // the owner.
-            throw (response.statusCode() == 422
-                            && response.headers().firstValue("Retry-After").isEmpty())
+            throw (response.statusCode() == 422 && answer.path("lasting").booleanValue(false))
                     ? new TradeException(Reason.NO_ROUTE, declines)
                     : TradeException.lacking(Reason.NO_ROUTE, declines);
         } catch (JacksonException _) {
