@@ -49,6 +49,7 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | Races in late imports of 0.2.0's runs | B2394 |
 | Light members waited over 2 s in `NoCliffTest` | B2411 |
 | A respelt retry, an outvoted executor and an overtaken plan | B2470 to B2472 |
+| A proxy that drops `Retry-After`, and TypeScript's trust and floor | B2379 to B2381 |
 | Founders' names that differ only in case | B2004 |
 | A wrong PIN for each spelling, and `corrected` for a half-paid bulk | B2253, B2032 |
 
@@ -84,6 +85,8 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | Chaos seed 619 failed once | It is B1297. It fails at `05e40f24`, and passes there with that fix alone | A replay |
 | `TransfersBesideStateSyncTest` holds only for some seeds | In 16, no transfer was late, and 33.3 MB took at most 39.7. Three fall under its lower limit, apparently since the replay overtakes the download. Doubling a chunk's timeout while its parts come gave 36.2 and one. That was left out, since a liar could then delay a chunk twice as long | The simulator |
 | `InterbankIT` failed once under load | A file that a slow ledger has not opened in 5 s rightly gets 202. The test now repeats it | Paused orderers |
+| An absent route's owner stops a CSV run, and a file's payments by other owners' routes | It costs only time: nothing is ended, and a repeat pays once | Reading |
+| A route token's ceiling counts payments that are grouped in one request | That is P60's limit. They stay `PDNG`, with the reason | `InterbankIT` |
 | Nothing erases a retired node's key | The node holds only one of its copies: see B2370 | Reading |
 
 ## Not yet settled
@@ -97,7 +100,8 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 - `WatchCounter.MAX_UNANSWERED` does not grow with the capacity. Above 280,000 a second, copies that were asked for may slow a link.
 - Orderers and storage nodes sign *ready* whatever their heaps.
 - Whether the real launcher restarts a winner's newcomer while a rival charter is pending.
-- An absent route's owner still stops a CSV run, and a file's payments by other owners' routes.
+- An executor whose history is really wrong may take a snapshot after a late restart, and then say `ready`: see B2471.
+- An edit races a running `pay` of a large file, and may lose. It then says so.
 - The commands date a draft by their own clock.
 - A feed's cursor names no chain. After a forced recovery that lost blocks, a stream or a feed's reader may skip the entries that take their numbers. `follow` compares only its last row.
 - A claim that was signed while retired keys fooled a gateway may still run after the handover, and pay twice.

@@ -1419,3 +1419,5 @@ Second readers found these as strict, except that the first left a gap, which th
 | Edits in `RacingRuns`, `Paying` and the nemesis name their version, and the test of a file dated ahead is gone ([B2091](bugs/B2091-a-removed-row-was-paid.md)). Tests' `ibans.csv` have a line end | As strict about money. Two demands went with the contract, and the nemesis always looks the version up, so it cannot catch B2091 |
 | `ClientLimitsTest` no longer demands that a member over its quota is blamed (B2331) | **Weaker:** it missed one member starving another's new watch. The reader's own patch restores that. Neither form asserts the bound on memory |
 | `InterbankIT` repeats a file until its slow owner is asked, and the lying proxy records only bodies that were posted | As strict. The former still does not check the local file's status |
+| The recording's hand-made `Ancestors`, and the tests that were changed for planted bugs | As strict, and stricter |
+| One of `IbanTableTest`'s tables gained a line end (B2392). `InterbankIT`'s proxy drops all headers (B2379). TypeScript's folder of floors has two files (B2381) | They await a second reader |

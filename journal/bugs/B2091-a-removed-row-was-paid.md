@@ -32,7 +32,8 @@ An edit names the version that it replaces, with `--replaces`, and takes effect 
 A repeated command names a version that is gone, so it cannot undo a later edit. The dates, the folder's notes and their three classes are deleted.
 
 An edit takes effect even if its rows then fail their check, so a row can be removed while funds are lacking. `--replaces 0` does that for a run with no file yet.
-At first such an edit waited until no other `pay` was making progress, so a running one paid the removed row. Independent testing found that on real processes, and only its script tests the repair.
+At first such an edit waited until no other `pay` was making progress, and independent testing saw a running one pay the removed row meanwhile. That wait is gone, but no run has shown a gain.
+An edit of 80,000 or 150,000 rows still lost the race in all of four runs, as did a sound one. Each said truly what had been paid. Against a throttled `pay`, it won both before and after the change.
 The first named file of a run of 0.2.0 is recorded even if it has nothing to pay.
 
 A command that withdraws nothing is no case of this bug. One whose rows cannot be read, or that names no version, ends with 3 and says that a row which it leaves out may still be paid.

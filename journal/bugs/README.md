@@ -533,6 +533,10 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2375](B2375-no-number-after-the-highest.md) | A member that had opened its highest number was never given another | fixed |
 | [B2376](B2376-a-draft-dated-by-the-gateways-clock.md) | A gateway with a wrong clock made drafts that could not run | fixed |
 | [B2377](B2377-one-absent-owner-shut-other-routes.md) | While one route's owner was away, repeats shut the routes into other banks | fixed |
+| [B2378](B2378-a-rekey-ended-a-routed-transfer.md) | A payer's rekey during signing ended a begun bulk's routed transfers | fixed |
+| [B2379](B2379-a-missing-header-made-a-refusal-final.md) | A missing header made the refusal of a route's owner final | fixed |
+| [B2380](B2380-transfer-trusted-a-former-member.md) | Without `member`, TypeScript's `transfer` trusted a member that could not sign for the payer | fixed |
+| [B2381](B2381-typescripts-floor-had-no-epoch.md) | TypeScript's floor and scales outlived their epoch | fixed |
 | [B2390](B2390-signers-of-a-read-only-draft.md) | Signers of one read-only draft lost each other's signatures | fixed |
 | [B2391](B2391-a-copied-key-signed-a-second-plan.md) | A copy of a governance key signed a second plan for one stop | fixed |
 | [B2392](B2392-a-cut-number-was-paid.md) | An `ibans.csv` that was cut inside its last number paid another account | fixed |
@@ -540,14 +544,16 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2394](B2394-a-late-import-moved-a-run.md) | A late import between two first tries of an old run let both pay | fixed |
 | [B2395](B2395-a-recovery-step-said-nothing-was-sent.md) | `recovery stop` and `enact` ended with 2 after they had acted | fixed |
 | [B2410](B2410-a-recovery-met-a-file-being-listed.md) | An orderer lost blocks if a recovery came just as it filed them | fixed |
+| [B2411](B2411-late-copies-waited-for-a-slowed-lane.md) | Copies of late parcels waited for a lane that had slowed down | fixed |
 | [B2440](B2440-the-fuzzer-built-with-the-wrong-jdk.md) | `scripts/fuzz` built with the machine's default JDK | fixed |
 | [B2441](B2441-executors-keys-erased-storage.md) | Executors' keys alone made every holder delete saved pieces | fixed |
+| [B2442](B2442-a-cache-closed-at-once-stayed-open.md) | A key cache that was closed at once stayed open | fixed |
 | [B2450](B2450-key-cache-kept-a-hole-after-a-handover.md) | A key cache kept a hole after a handover, and a key paid twice | fixed |
 | [B2451](B2451-a-floor-outlived-its-epoch.md) | A forged height stopped a gateway after the handover | fixed |
 | [B2452](B2452-follow-kept-entries-that-a-handover-ruled-out.md) | `follow` called a table complete whose entries a handover had ruled out | fixed |
 | [B2453](B2453-assets-and-scales-outlived-their-epoch.md) | An account's asset and an asset's scale outlived the seal that proved them | fixed |
 | [B2470](B2470-a-respelt-retry-called-refused.md) | A retry with an option spelt otherwise ended with 1 for an account that it had opened | fixed |
-| [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys had outvoted stayed halted after the handover | fixed |
+| [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys have outvoted stays halted after the handover | open |
 | [B2472](B2472-an-overtaken-plan-called-enacted.md) | `recovery enact` ended with 0 for a plan that another had overtaken | fixed |
 
 ## What the fixes cost together

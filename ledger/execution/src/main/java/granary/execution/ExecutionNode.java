@@ -54,10 +54,9 @@ import org.slf4j.LoggerFactory;
  *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot, or has applied a block that lost in a fork.
  *   <li>Either to <b>halted</b>, when a quorum of executors signs another root, or confirms another chain than the one
  *       that it has finished. It stays halted until it is restarted.
- *   <li><b>Halted</b> by another root to <b>loading</b>, when it enters an epoch, since retired keys may have signed that root.
  * </ul>
  *
- * <p>The block log and its echoes go on in all three. Otherwise entering an epoch changes no state, and the ledger stays in memory.
+ * <p>The block log and its echoes go on in all three. Entering an epoch changes no state, and the ledger stays in memory.
  * A newcomer does all of this but sign and echo. A leaver drops its ledger, and only serves its block log.
  */
 public final class ExecutionNode implements NodeMachine {
@@ -95,7 +94,6 @@ public final class ExecutionNode implements NodeMachine {
 
     private @Nullable String haltedBecause;
 
-    private boolean isOutvoted;
     private long lastHeight;
 
     public ExecutionNode(NodeIdentity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
@@ -217,13 +215,6 @@ public final class ExecutionNode implements NodeMachine {
         supply.enter(next.verifier());
         // This comes last, because it lets the ledger run on.
         chain.enter(next);
-        if (isOutvoted) {
-            // If its state is really wrong, the new epoch's executors will outvote it again.
-            isOutvoted = false;
-            haltedBecause = null;
-            LOG.warn("The epoch whose keys outvoted this executor has ended, so it loads its ledger again.");
-            archive.afterWritten(this::load);
-        }
     }
 
     @Override
@@ -400,7 +391,6 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void contradicted() {
-            isOutvoted = false;
             if (haltedBecause == null) {
                 host.monitor().count("alarm.outvoted", 1);
                 halt("the other executors have confirmed a chain that conflicts with the blocks in its data");
@@ -425,7 +415,6 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void outvoted(Attestation theirs) {
-            isOutvoted = haltedBecause == null;
             host.monitor().count("alarm.outvoted", 1);
             halt("a quorum of executors signed another root at height " + theirs.height());
             LOG.error("Their state root is {}.", theirs.stateRoot());

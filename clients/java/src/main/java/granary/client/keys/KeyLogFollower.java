@@ -175,7 +175,8 @@ final class KeyLogFollower implements AutoCloseable {
 
     private void run(KeyCache first) {
         Supplier<KeyCache> next = () -> first;
-        while (!closed) {
+        // The first cache is open already, and must be closed even if this follower is.
+        do {
             try (KeyCache cache = next.get()) {
                 follow(cache);
             } catch (RuntimeException e) {
@@ -185,7 +186,7 @@ final class KeyLogFollower implements AutoCloseable {
                     pause(PAUSE_AFTER_FAILURE);
                 }
             }
-        }
+        } while (!closed);
     }
 
     /** A disk that fails a second time may have a sector that can never be read. */

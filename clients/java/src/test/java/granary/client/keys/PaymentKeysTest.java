@@ -515,6 +515,19 @@ class PaymentKeysTest {
         };
     }
 
+    /** B2442. */
+    @Test
+    void aCacheThatIsClosedAtOnceOpensAgain() {
+        for (int turn = 0; turn < 30; turn++) {
+            open("brief").close();
+        }
+
+        try (var payer = open("brief")) {
+            KeyUse use = pay(payer, INVOICE);
+            assertThat(ledger.usesOf(INVOICE)).containsExactly(use);
+        }
+    }
+
     private PaymentKeys open(String cache) {
         return PaymentKeys.open(folder.resolve(cache), ledger, CLAIMANT);
     }

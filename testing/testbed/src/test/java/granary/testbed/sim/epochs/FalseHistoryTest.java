@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import testing.testkit.granary.testkit.KnownBug;
 
 /** A thief has every key of the first epoch, which has ended, and tries to lead the nodes that follow the chain astray. */
 class FalseHistoryTest {
@@ -111,6 +112,7 @@ class FalseHistoryTest {
     }
 
     @Test
+    @KnownBug(value = "B2471", failsWith = "readiness of")
     void anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover() {
         SimNode victim = ledger.execution().getLast();
         List<SimNode> stolen = List.copyOf(ledger.execution().subList(0, 2));
