@@ -30,13 +30,13 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import testing.testkit.granary.testkit.KnownBug;
 
 /** A thief has every key of the first epoch, which has ended, and tries to lead the nodes that follow the chain astray. */
 class FalseHistoryTest {
