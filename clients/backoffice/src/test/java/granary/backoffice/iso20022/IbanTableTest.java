@@ -62,10 +62,10 @@ class IbanTableTest {
         var file = new IbanFile(path);
         assertThat(file.read().accounts()).isEmpty();
 
-        FileTime first = Files.getLastModifiedTime(Files.writeString(path, "DE021001,1"));
+        FileTime first = Files.getLastModifiedTime(Files.writeString(path, "DE021001,1\n"));
         assertThat(file.read()).isSameAs(file.read());
 
-        Files.setLastModifiedTime(Files.writeString(path, "DE021001,2"), first);
+        Files.setLastModifiedTime(Files.writeString(path, "DE021001,2\n"), first);
         assertThat(file.read().accounts()).containsEntry("DE021001", 2L);
     }
 }
