@@ -15,6 +15,7 @@ Every part ran once at 31/60/13, with `--rate 3000`. The network had 20 of 32 co
 
 - In `wipe-all` the quarters took 107, 235 and 509 s to be `ready`, since each had a longer history to rebuild. The fourth's 15 holders had about three minutes to go when their ten ran out, and the load ran out with them.
   They then became ready, and neither the checker nor the audit objected. Each rebuilt about 100 pieces a second, where its pace allows 530, and each reported that it was stalled for a quarter to a third of the time.
+  With all 32 cores and little beside it, the same part **passed** on `50a478ee`, in one run of 1,978,258 transfers. Its quarters took 49, 90, 165 and 304 s.
 - In `members` the long waits are the 14 liars' own. The others' median was 2 s, and their longest 20 s. Nothing was saved for 10 s as the first void batches came.
 - In `storms`, nothing was saved for 62 s after everything was killed. Every read of a balance was answered. 141 reads of the register and 35 statements were not, and they wait only 30 s.
 

@@ -91,7 +91,9 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 
 ## Not yet settled
 
-- **`wipe-all` failed at full size,** on a shared machine: [its last repair was too slow](campaign-runs.md).
+- The seeds 100001 to 113250 were run. Ten of the first 6,750 failed on `34b7ffae`, all for B2410. Three of the other 6,500 failed on `14182b5a`: for B2443, for B2444, and 110003.
+  In that one the tests' own equivocator threw in `Forgery.reordered`, apparently for a block that names a batch twice. It is not fixed, though the seed no longer shows it. Half an hour of `scripts/fuzz machines` on the former found nothing in 11 million inputs.
+- TypeScript's `folderFloor` lets a handover lower an old release's floor, if a new one has the same height.
 - 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine.
 - Payments once took 113 s to resume after all of storage had lied. The same lie cost 3 s on `34b7ffae`, and 3 s on `f64c491a`, which recorded it. Each was one run.
 - [The executor that once signed other roots](attempts-on-epochs.md) fits B1021 only if it was slow or its checkpoint late, and neither was recorded. Reading found no other way to diverge, but left out undo.

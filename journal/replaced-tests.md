@@ -1420,4 +1420,4 @@ Second readers found these as strict, except that the first left a gap, which th
 | `ClientLimitsTest` no longer demands that a member over its quota is blamed (B2331) | **Weaker:** it missed one member starving another's new watch. The reader's own patch restores that. Neither form asserts the bound on memory |
 | `InterbankIT` repeats a file until its slow owner is asked, and the lying proxy records only bodies that were posted | As strict. The former still does not check the local file's status |
 | The recording's hand-made `Ancestors`, and the tests that were changed for planted bugs | As strict, and stricter |
-| Three of `IbanTableTest`'s tables gained a line end (B2392). `InterbankIT`'s proxy drops all headers (B2379). TypeScript's folder of floors has two files (B2381) | They await a second reader |
+| Three of `IbanTableTest`'s tables gained a line end (B2392). `InterbankIT`'s proxy drops all headers (B2379). TypeScript's folder of floors has two files (B2381) | The last two are as strict. The first table had been the only accepted one with no line end, so the reader's case with its IBAN last was added. The other two tables were not read |

@@ -548,6 +548,8 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2440](B2440-the-fuzzer-built-with-the-wrong-jdk.md) | `scripts/fuzz` built with the machine's default JDK | fixed |
 | [B2441](B2441-executors-keys-erased-storage.md) | Executors' keys alone made every holder delete saved pieces | fixed |
 | [B2442](B2442-a-cache-closed-at-once-stayed-open.md) | A key cache that was closed at once stayed open | fixed |
+| [B2443](B2443-a-chain-file-was-never-repaired.md) | A new executor never finished repairing a file of its chain | open |
+| [B2444](B2444-an-honest-orderer-blamed-at-a-boundary.md) | An executor blamed an honest orderer as an epoch began | open |
 | [B2450](B2450-key-cache-kept-a-hole-after-a-handover.md) | A key cache kept a hole after a handover, and a key paid twice | fixed |
 | [B2451](B2451-a-floor-outlived-its-epoch.md) | A forged height stopped a gateway after the handover | fixed |
 | [B2452](B2452-follow-kept-entries-that-a-handover-ruled-out.md) | `follow` called a table complete whose entries a handover had ruled out | fixed |

@@ -21,6 +21,7 @@ class IbanTableTest {
     @ValueSource(
             strings = {
                 "DE83999900010000010030,1\n",
+                "account,iban\n1,DE83999900010000010030",
                 "IBANs of 2027,\n\niban,account\nDE83999900010000010030,1\n",
                 "sep=;\niban;account\nDE83999900010000010030;1\n",
                 "iban,account\r\nde83 9999 0001 0000 0100 30,1\r\n",
