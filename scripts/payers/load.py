@@ -16,6 +16,7 @@ from network import PATIENCE_SECONDS, Gateway, Network, Promises, Transfer, dige
 
 MEMBERS = 45
 PROCESSES = 8
+READERS = 16
 SCATTERING_PRIME = 2_147_483_647
 TICK_SECONDS = 0.1
 
@@ -120,6 +121,11 @@ def run_callers(gateway: Gateway, accounts: int, load: Load, until: float, calle
     return record
 
 
+def percentiles(waits: list[float]) -> str:
+    p50, p99 = (1000 * sorted(waits)[math.ceil(share * len(waits)) - 1] for share in (0.5, 0.99))
+    return f"p50 {p50:.1f} ms, p99 {p99:.1f} ms"
+
+
 def run_load(network: Network, load: Load, prefix: str = "") -> None:
     """The time runs from before the first connection until the last answer."""
     shares = [len(range(first, load.callers, PROCESSES)) for first in range(min(PROCESSES, load.callers))]
@@ -130,15 +136,36 @@ def run_load(network: Network, load: Load, prefix: str = "") -> None:
     for record in records:
         network.promised.merge(record.promised)
     seconds = max(record.ended for record in records) - began
-    waits = sorted(wait for record in records for wait in record.waits)
-    p50, p99 = (1000 * waits[math.ceil(share * len(waits)) - 1] for share in (0.5, 0.99))
+    waits = [wait for record in records for wait in record.waits]
     paid = len(waits) * load.size
     print(
-        f"{prefix}{load.callers}x{load.size}: {paid / seconds:,.0f} a second, p50 {p50:.0f} ms, p99 {p99:.0f} ms, "
+        f"{prefix}{load.callers}x{load.size}: {paid / seconds:,.0f} a second, {percentiles(waits)}, "
         f"{sum(record.repeats for record in records)} repeats, gateway {1e6 * cpu / paid:.0f} µs each, "
         f"callers {max(record.cpu_seconds for record in records) / seconds:.0%} busy",
         flush=True,
     )
+
+
+def keep_reading(gateway: Gateway, expected: list[int], until: float, seed: int) -> list[float]:
+    """Returns each read's wait."""
+    dice, waits = random.Random(seed), []
+    with gateway.connect() as link:
+        while (sent := time.monotonic()) < until:
+            account = draw(dice, len(expected), 1)[0][0]
+            answer = gateway.call(link, f"/v1/accounts/{account}")
+            waits.append(time.monotonic() - sent)
+            if int(answer["balance"]) != expected[account]:
+                raise RuntimeError(f"The balance is wrong: {answer}")
+    return waits
+
+
+def run_reads(network: Network, seconds: float, prefix: str = "") -> None:
+    """Nothing pays meanwhile, so each balance is known."""
+    expected = [network.expected(account) for account in range(len(network.noted))]
+    with ProcessPoolExecutor(READERS) as pool:
+        readers = pool.map(partial(keep_reading, network.gateway, expected, time.monotonic() + seconds), range(READERS))
+        waits = [wait for reader in readers for wait in reader]
+    print(f"{prefix}{READERS} readers: {len(waits) / seconds:,.0f} a second, {percentiles(waits)}", flush=True)
 
 
 def feed_lengths(network: Network) -> list[int]:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times the ways into a 4/4/4 network of its own, and checks every answer against the members' feeds and the balances.
 
-    scripts/measure-payers singles bulks typescript statement commands    # any of these, or `ways` for them all
+    scripts/measure-payers singles bulks reads typescript statement commands    # any of these, or `ways` for them all
     scripts/measure-payers bulks --accounts 2000000 --load 256x100        # 256 callers, with 100 transfers in a request
     scripts/measure-payers start    # from a gateway's start to its first payment, with its cache of keys and without
 
@@ -22,13 +22,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
-from load import Load, check_feeds, draw, feed_lengths, run_load
+from load import Load, check_feeds, draw, feed_lengths, run_load, run_reads
 from network import STANDARD_CAPACITY, Network
 
 GATEWAYS_MEMBER = 44
 LEAST_BYTES_OF_A_USE = 100
 ROOT = Path(__file__).resolve().parents[2]
-WAYS = ["singles", "bulks", "typescript", "statement", "commands"]
+WAYS = ["singles", "bulks", "reads", "typescript", "statement", "commands"]
 LOADS = {"singles": ["1x1", "256x1", "2048x1"], "bulks": ["8x100", "64x100", "256x100", "1024x100"]}
 
 
@@ -98,6 +98,9 @@ def measure_ways(network: Network, ways: list[str], options: argparse.Namespace)
     for way, shapes in LOADS.items():
         if way in ways:
             measure_gateway(network, options.load or shapes, options)
+    if "reads" in ways:
+        run_reads(network, options.warmup, "warm-up, ")
+        run_reads(network, options.seconds)
     if "typescript" in ways:
         measure_typescript(network, options.seconds)
     if "statement" in ways:
@@ -149,7 +152,7 @@ def main() -> None:
     parser.add_argument("--signing", default="each", choices=["each", "shared"], help="as for 'granary up'")
     parser.add_argument("--capacity", type=int, default=STANDARD_CAPACITY, help="as for 'granary up'")
     parser.add_argument("--load", action="append", metavar="CALLERSxSIZE", help="in place of the usual loads on the gateway")
-    parser.add_argument("--warmup", type=float, default=20, help="seconds before the singles, and before the bulks")
+    parser.add_argument("--warmup", type=float, default=20, help="seconds before the singles, the bulks and the reads")
     parser.add_argument("--seconds", type=float, default=8, help="of each load on the gateway")
     parser.add_argument("--rows", type=int, default=100_000, help="of the large file, and of the statement")
     parser.add_argument("--keys", type=int, default=4_000_000, help="in the log at the end")
