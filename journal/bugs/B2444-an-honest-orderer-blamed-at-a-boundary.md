@@ -1,8 +1,12 @@
 # B2444: an executor blamed an honest orderer as an epoch began
 
-**Open.** Found by chaos seed 111461 of `14182b5a`. No fix has been tried.
+**Fixed.** Found by chaos seed 111461 of `14182b5a`.
 
-Two milliseconds after epoch 5 began, an executor blamed `ordering:4` for a broken chain. That leaves no evidence, but warns its operator falsely.
-The suspect is the last case of `SegmentChecker.check`, which blames whoever offers blocks that do not follow its head.
+Two orderers sent final block 240. While the first answer was being checked, the executor entered the epoch of a recovery, whose opening block took that height.
+The second answer was still waiting, and was then judged against the opening block, so its sender was blamed for a broken chain. That left no evidence, but warned the operator falsely.
+The first guess, the last case of `SegmentChecker.check`, was wrong.
 
-Test: `FailingSeedsTest.noHonestOrdererIsBlamedAsAnEpochBegins` is expected to fail.
+A follower now drops the segments and pages of headers that wait when it enters an epoch. It asks again at that moment anyway.
+`ChainTipQuery` had the same mistake: its task read the verifier only when it ran, and so could blame an honest tip for `wrong-epoch`. It now takes the verifier when the answer comes.
+
+Test: both cases of `FollowerAtABoundaryTest` failed before the fix. The seed passes too. The pages of headers have no test of their own.

@@ -9,6 +9,7 @@ import granary.protocol.message.ChainMessage.TipRequest;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.OrderingVerifier;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -123,7 +124,9 @@ final class ChainTipQuery {
             return;
         }
         checking.set(orderer.index());
-        host.workers().run(() -> verifier.ordering().finalized(answer.header(), finalization), verdict -> {
+        // The epoch may end before the task runs, and an answer is judged by the one in which it was given.
+        OrderingVerifier ordering = verifier.ordering();
+        host.workers().run(() -> ordering.finalized(answer.header(), finalization), verdict -> {
             checking.clear(orderer.index());
             switch (verdict) {
                 case Rejected<BlockHeader>(Fault fault) -> host.monitor().blame(orderer, fault);
@@ -143,7 +146,8 @@ final class ChainTipQuery {
             return;
         }
         checking.set(orderer.index());
-        host.workers().run(() -> verifier.ordering().certificate(latest), verdict -> {
+        OrderingVerifier ordering = verifier.ordering();
+        host.workers().run(() -> ordering.certificate(latest), verdict -> {
             checking.clear(orderer.index());
             switch (verdict) {
                 case Rejected<VoteCertificate>(Fault fault) -> host.monitor().blame(orderer, fault);

@@ -54,6 +54,7 @@ final class HeaderWalk {
     }
 
     void changeTo(List<NodeId> orderers) {
+        unchecked.clear();
         pages.enterEpoch(orderers);
     }
 

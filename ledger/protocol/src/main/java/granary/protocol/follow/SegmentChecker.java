@@ -73,8 +73,10 @@ final class SegmentChecker {
         walk = new HeaderWalk(verifier, host, anchors, pageMillis, sources.inStrides(), walked);
     }
 
+    /** Answers that wait are dropped, since a recovery may have given up blocks that were final when they were sent. */
     void enter(Verifier next) {
         verifier = next;
+        unchecked.clear();
         walk.stop();
         walk.changeTo(sources.inStrides());
         onHeadMoved();

@@ -43,6 +43,10 @@ final class UncheckedSegments {
         return waiting.pollFirstEntry();
     }
 
+    void clear() {
+        waiting.clear();
+    }
+
     void keepOnlyOldest() {
         while (waiting.size() > 1) {
             waiting.pollLastEntry();

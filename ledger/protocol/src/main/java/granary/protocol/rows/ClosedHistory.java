@@ -17,7 +17,10 @@ public final class ClosedHistory {
     /** How often it looks again with little room, since a refill goes on unchecked meanwhile. */
     private static final long CRAMPED_IDLE_MILLIS = 250;
 
-    /** A file that could not be finished is left alone for so many times as long as the attempt took. */
+    /**
+     * A file that cannot be finished is left alone for up to so many times as long as an attempt takes. The rest only doubles
+     * towards that, since one attempt may have been stalled, and most repairs need two.
+     */
     private static final int REST_FACTOR = 10;
 
     /** Rows that have proven false are checked again after this long. */
@@ -110,14 +113,10 @@ public final class ClosedHistory {
         long beganMillis = host.clock().steadyMillis();
         disk.write(
                 new Writes(),
-                () -> advance(job, () -> {
-                    long restMillis =
-                            Math.max(IDLE_MILLIS, REST_FACTOR * (host.clock().steadyMillis() - beganMillis));
-                    conclude(queue, job, restMillis, next);
-                }));
+                () -> advance(job, () -> conclude(queue, job, host.clock().steadyMillis() - beganMillis, next)));
     }
 
-    /** Each slice is followed by as long a pause, so filing takes half of one background thread at most. */
+    /** Each slice is followed by as long a pause, unless it was stalled, so filing takes half of one background thread. */
     private void advance(FilingJob job, Runnable ended) {
         long beganMillis = host.clock().steadyMillis();
         host.workers().runInBackground(job::runSlice, recomputed -> {
@@ -125,17 +124,18 @@ public final class ClosedHistory {
             if (job.ending().isPresent()) {
                 ended.run();
             } else if (recomputed.changes().isEmpty()) {
-                host.clock().after(host.clock().steadyMillis() - beganMillis, goOn);
+                host.clock().after(Math.min(host.clock().steadyMillis() - beganMillis, IDLE_MILLIS), goOn);
             } else {
                 disk.write(recomputed, goOn);
             }
         });
     }
 
-    private void conclude(FilingQueue queue, FilingJob job, long restMillis, Runnable next) {
+    private void conclude(FilingQueue queue, FilingJob job, long tookMillis, Runnable next) {
         long number = job.name().number();
         FilingJob.Ending ending = job.ending().orElseThrow();
         if (ending == FilingJob.Ending.FILED && stands(job)) {
+            queue.onFiled(number);
             commit(job, next);
             return;
         }
@@ -143,7 +143,7 @@ public final class ClosedHistory {
             queue.passOver(number, chosen -> chosen.ifPresentOrElse(later -> begin(queue, later, next), next));
             return;
         }
-        queue.rest(number, ending == FilingJob.Ending.WRONG ? WRONG_REST_MILLIS : restMillis);
+        queue.backOff(number, IDLE_MILLIS, REST_FACTOR * tookMillis);
         switch (ending) {
             case INCOMPLETE -> {
                 if (stands(job)) {
@@ -153,6 +153,7 @@ public final class ClosedHistory {
             }
             case DAMAGED -> damaged.add(List.of(job.name()));
             case WRONG -> {
+                queue.rest(number, WRONG_REST_MILLIS);
                 host.monitor().count("alarm.wrong_file", 1);
                 LOG.error(
                         "The rows of {} pass their checksums and are false: {}. They are kept. Report this.",

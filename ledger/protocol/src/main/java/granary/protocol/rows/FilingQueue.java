@@ -25,6 +25,9 @@ final class FilingQueue {
     /** Until when each file that could not be finished is left alone. */
     private final Map<Long, Long> resting = new TreeMap<>();
 
+    /** How long each file that has yet to be finished was last left alone. */
+    private final Map<Long, Long> lastRestMillis = new TreeMap<>();
+
     private long nextNumber;
     private long lastWanted = -1;
 
@@ -39,6 +42,17 @@ final class FilingQueue {
 
     void rest(long number, long millis) {
         resting.put(number, host.clock().steadyMillis() + millis);
+    }
+
+    /** Rests the file twice as long as last time, within these limits. */
+    void backOff(long number, long leastMillis, long mostMillis) {
+        long millis = Math.max(leastMillis, Math.min(2 * lastRestMillis.getOrDefault(number, 0L), mostMillis));
+        lastRestMillis.put(number, millis);
+        rest(number, millis);
+    }
+
+    void onFiled(long number) {
+        lastRestMillis.remove(number);
     }
 
     /** Returns the lowest of the consecutive damaged files that end with this one. */

@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Makes forged data that is well formed but not valid. */
 public final class Forgery {
@@ -87,13 +88,13 @@ public final class Forgery {
     /** The same acknowledgements, as a certificate of these batches. Each of them must be among those that it names. */
     public static AvailabilityCertificate reordered(AvailabilityCertificate certificate, List<SignedHeader> batches) {
         List<Hash> before = certificate.table();
-        var table = new LinkedHashSet<Hash>();
-        batches.forEach(signed -> table.add(signed.header().id()));
-        table.addAll(before);
-        List<Hash> after = List.copyOf(table);
+        List<Hash> ids = batches.stream().map(signed -> signed.header().id()).toList();
+        var others = new LinkedHashSet<>(before);
+        ids.forEach(others::remove);
+        List<Hash> after = Stream.concat(ids.stream(), others.stream()).toList();
         return new AvailabilityCertificate(
                 batches,
-                after.subList(batches.size(), after.size()),
+                List.copyOf(others),
                 certificate.groups().stream()
                         .map(group -> new AvailabilityCertificate.Group(
                                 group.names().stream()
