@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
 
 /** A network of full size with real keys, on which nothing runs. */
 public final class SampleGenesis {
-    static final Verifier VERIFIER = new Verifier(with(Capacity.standard(1, 60)), Ed25519.SCHEME);
+    public static final Verifier VERIFIER = new Verifier(with(Capacity.standard(1, 60)), Ed25519.SCHEME);
     public static final Genesis GENESIS = VERIFIER.genesis();
 
     private static final Keyring KEYS = Keyring.of(signer("farmer").publicKey());

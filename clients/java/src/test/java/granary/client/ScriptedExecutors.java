@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The ports of one real client with real signatures, on one thread and in made-up time. A test speaks for the executors. */
-final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
+public final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
     static final long TIMEOUT_MILLIS = 3000;
 
     /** The sender of each message that the client had no use for. */
@@ -42,25 +42,27 @@ final class ScriptedExecutors implements Clock, Network, Workers, Monitor {
 
     private final NavigableSet<Event> events =
             new TreeSet<>(Comparator.comparingLong(Event::dueMillis).thenComparingLong(Event::number));
-    final Verifier verifier;
+    public final Verifier verifier;
+    public final Host host;
     private final ClientMachine client;
     private BiConsumer<NodeId, Message> script = (_, _) -> {};
     private long elapsedMillis;
     private long eventsMade;
 
-    ScriptedExecutors(Verifier verifier) {
+    public ScriptedExecutors(Verifier verifier) {
         this.verifier = verifier;
-        client = new ClientMachine(
-                verifier,
-                0,
-                SampleGenesis.signer("client"),
-                new Host(
-                        this,
-                        this,
-                        this,
-                        this,
-                        new SplittableRandom(1),
-                        new FixedMembership(verifier.epoch(), new Confirmations())));
+        host = new Host(
+                this,
+                this,
+                this,
+                this,
+                new SplittableRandom(1),
+                new FixedMembership(verifier.epoch(), new Confirmations()));
+        client = new ClientMachine(verifier, 0, SampleGenesis.signer("client"), host);
+    }
+
+    public void runFor(long millis) {
+        var _ = this.<Boolean>answerTo((_, answer) -> after(millis, () -> answer.accept(true)), script);
     }
 
     /** Puts one question to the client. The script hears each message that the client sends to an executor. */

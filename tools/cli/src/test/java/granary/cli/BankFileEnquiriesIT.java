@@ -251,6 +251,20 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC ACSC");
     }
 
+    /** B2392. */
+    @Test
+    void anIbanWhoseNumberMayBeCutIsPaidOnlyOnceItsLineHasAnEnd() throws IOException {
+        String file = paying("unended", payer, List.of(new Payment("A", payee, "1")))
+                .replace("<Othr><Id>" + payee + "</Id></Othr>", "<IBAN>" + iban + "</IBAN>");
+        Files.writeString(ibans, "iban,account\n" + iban + "," + payee);
+
+        assertThat(gateway.payFile("?wait=120", file).join().status()).isNotEqualTo(200);
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+
+        Files.writeString(ibans, "iban,account\n" + iban + "," + payee + "\n");
+        assertThat(pay(file).statuses()).isEqualTo("ACSC ACSC");
+    }
+
     /** The note is the one by which an upgrade opens a file of one payment from a journal of 0.2.0. */
     @Test
     void aFileKeepsItsStatusesWhenAnOldJournalThatHadItIsImportedLater() {

@@ -6,15 +6,19 @@ import granary.cli.terminal.ExitCode;
 import granary.localnet.LocalNetwork;
 import granary.member.charter.RecoveryDraft;
 import granary.testkit.Slow;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Members sign two plans for one epoch, and only one can begin the next. */
+/** A recovery's exit codes, when another plan has overtaken its own or a file cannot be written. */
 @Slow
 @Timeout(900)
 class OvertakenPlanIT {
+    private static final int LONGEST_PATH = 4095;
+
     @Test
     void onlyThePlanThatBeganTheEpochIsCalledEnacted(@TempDir Path dir) throws Exception {
         try (var ledger = new OldLedger(dir)) {
@@ -32,6 +36,33 @@ class OvertakenPlanIT {
                     .contains("has ended without it");
             granary.run("recovery enact %s", later).done();
         }
+    }
+
+    /** B2395. */
+    @Test
+    void aStopThatCannotWriteItsPlanDoesNotSayThatNothingWasSent(@TempDir Path dir) throws Exception {
+        try (var ledger = new OldLedger(dir)) {
+            Terminal granary = ledger.granary;
+            ledger.up();
+            Path stop = granary.dir().resolve("stop.json");
+            granary.offline("recovery draft --out %s", stop).done();
+            signByAll(granary, stop);
+            granary.run("recovery stop %s --out %s", stop, stop).wasBadInput("exists already");
+
+            granary.run("recovery stop %s --out %s/p", stop, folderWithNoRoom(dir))
+                    .wasStoppedInDoubt("cannot write", "may have taken this step");
+
+            granary.run("recovery stop %s --out ~/repeated-plan.json", stop).done();
+        }
+    }
+
+    /** It stands for a full disk: a short name in it passes every check, but the path of a temporary file is too long. */
+    private static Path folderWithNoRoom(Path dir) throws IOException {
+        Path folder = dir;
+        while (folder.toString().length() < LONGEST_PATH - 13) {
+            folder = folder.resolve("f".repeat(10));
+        }
+        return Files.createDirectories(folder);
     }
 
     private static Path signedPlan(Terminal granary, String name) {

@@ -45,15 +45,17 @@ class SignedPlansTest {
         Path genesis = dir.resolve("genesis.json");
         var copy = new SignedPlans(stick.resolve("copy.key"), keyOf(1), genesis);
 
-        assertThat(plansOf(dir.resolve("governance.key")).claim(0, 7, ONE)).isTrue();
+        assertThat(new SignedPlans(dir.resolve("governance.key"), keyOf(1), genesis).claim(0, 7, ONE))
+                .isTrue();
         assertThat(copy.claim(0, 7, OTHER)).isFalse();
         assertThat(copy.claim(0, 7, ONE)).isTrue();
         assertThat(new SignedPlans(stick.resolve("other.key"), keyOf(2), genesis).claim(0, 7, OTHER))
                 .isTrue();
     }
 
+    /** Nothing can be written beside this genesis, so only the note beside the key counts. */
     private static SignedPlans plansOf(Path keyFile) {
-        return new SignedPlans(keyFile, keyOf(1), keyFile.resolveSibling("genesis.json"));
+        return new SignedPlans(keyFile, keyOf(1), keyFile.resolveSibling("absent/genesis.json"));
     }
 
     private static PublicKey keyOf(int number) {
