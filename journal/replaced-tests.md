@@ -1420,4 +1420,16 @@ Second readers found these as strict, except that the first left a gap, which th
 | `ClientLimitsTest` no longer demands that a member over its quota is blamed (B2331) | **Weaker:** it missed one member starving another's new watch. The reader's own patch restores that. Neither form asserts the bound on memory |
 | `InterbankIT` repeats a file until its slow owner is asked, and the lying proxy records only bodies that were posted | As strict. The former still does not check the local file's status |
 | The recording's hand-made `Ancestors`, and the tests that were changed for planted bugs | As strict, and stricter |
-| Three of `IbanTableTest`'s tables gained a line end (B2392). `InterbankIT`'s proxy drops all headers (B2379). TypeScript's folder of floors has two files (B2381) | The last two are as strict. The first table had been the only accepted one with no line end, so the reader's case with its IBAN last was added. The other two tables were not read |
+| Three of `IbanTableTest`'s tables gained a line end (B2392). `InterbankIT`'s proxy drops all headers (B2379). TypeScript's folder of floors has two files (B2381) | The last two are as strict. The first table had been the only accepted one with no line end, so the reader's case with its IBAN last was added. The other two are judged below |
+
+## Second readings of the changes since `34b7ffae`
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `SignedPlansTest` gives every key one genesis (B2391) | **Weaker:** the note beside genesis decided every case, so nothing needed the one beside the key, or a link to be followed. The three old cases now have a genesis whose folder cannot be written. With links not followed, the case of a link fails again |
+| `ChainWithStorage` splits a certificate into groups of 27 batches (B2330) | As strict. Up to 27 it is the same certificate, and more could not be built before |
+| `SealedDeletionTest.aSealAtTheMomentOfTheExpiryDeletesNothing` has a postdated case (B2441) | Stricter. Its first case is the old test |
+| The `ibans.csv` of four bank-file ITs gained a line end (B2392) | The assertions are the same, and the changelog has the step. But no IT then had a table without one. `anIbanWhoseNumberMayBeCutIsPaidOnlyOnceItsLineHasAnEnd` now does |
+| So did the two tables of `IbanTableTest.requestsShareOneTableUntilItsFileChanges` | As strict. They still have the same length and time, and differ in one byte |

@@ -46,5 +46,6 @@ Every edit needs the option, so a program that edits runs must change. An edit t
 ## Tests
 
 In `RacingRuns`: `anOldFileThatLeftNoTraceAndIsExportedAnewPaysNothing`, `anAdditionThatNamesNoVersionPaysNothingAfterItIsTakenBack`, which is the former known bug's case, and the tests around them.
+With the demand for a version taken out, both paid the removed row, and `aFileThatAnEditHasReplacedPaysNothingWhenItIsRetried` failed too.
 On real processes, a new export, an addition that was taken back and a file dated ahead each paid the removed row before this fix, and not after it.
 Every test that edits a run now names the version, and so does the nemesis. `anEditThatFailedItsCheckTooStillStopsTheOldFile` needs `--replaces 0` now. The test of a file that is dated ahead went with the dates.

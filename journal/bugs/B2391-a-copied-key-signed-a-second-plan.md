@@ -7,4 +7,4 @@ The note of a signed plan was named after the key's file, so a copied, renamed o
 A second note, named after the public key, now lies beside the signer's genesis, if that folder can be written. A plan that is refused leaves no note.
 Signing is offline, so nothing can connect a copy of both the key and genesis, as on another machine. The runbook says to sign on one.
 
-Test: `SignedPlansTest.aCopyOfTheKeyFindsTheNoteAndAnotherKeyDoesNot`.
+Test: `SignedPlansTest.aCopyOfTheKeyFindsTheNoteAndAnotherKeyDoesNot`, which failed without the second note.

@@ -9,4 +9,4 @@ Such a file can be told from a whole one only by its line end. Without one, the 
 The same rule was built for a file of payments, and taken out again. Its writer says when that file is whole, by paying it. A last line with no end is ordinary CSV, which editors and exports write, and which the last release took.
 So a file of payments that is handed over cut inside its last number still pays what it then says. The same holds for a list of accounts.
 
-Test: `IbanTableTest.aNumberThatMayBeCutIsNotPaid`, which failed without the fix.
+Test: `IbanTableTest.aNumberThatMayBeCutIsNotPaid` and `BankFileEnquiriesIT.anIbanWhoseNumberMayBeCutIsPaidOnlyOnceItsLineHasAnEnd`, which failed without the fix.

@@ -6,4 +6,5 @@ On a full disk, `stop` halted the ledger and could not write the plan, and `enac
 
 Both now check their input first. Any later error in the folder ends with 3, and says to repeat the step.
 
-Only the tester's script shows it, since it needs a full file system and a recovery. No test in this repository does.
+Test: `OvertakenPlanIT.aStopThatCannotWriteItsPlanDoesNotSayThatNothingWasSent`, which got 2 without the fix. A path that is too long for a temporary file stands for the full disk.
+`enact` shares that rule, but only independent testing has shown its case.

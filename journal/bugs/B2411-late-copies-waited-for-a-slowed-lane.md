@@ -24,4 +24,5 @@ The first second is the spare's window draining, and is unchanged.
 
 ## Test
 
-`NoCliffTest.copiesDoNotWaitForALaneThatHasSlowedDown` is that run of seed 6. Another schedule may pass it without the fix.
+`NoCliffTest.copiesDoNotWaitForALaneThatHasSlowedDown` is that run of seed 6. The schedule has changed since, and it now passes without the fix too.
+So `RetryingSenderTest` checks the rule itself. It failed with the fix taken out.

@@ -16,4 +16,4 @@ The script found JDK 25, but exported it only after `scripts/test-classpath` had
 
 ## Test
 
-`TestClasspathScriptTest`.
+`TestClasspathScriptTest`, which failed with the fix taken out.

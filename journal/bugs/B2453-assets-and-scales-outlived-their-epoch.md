@@ -12,4 +12,4 @@ These caches last for one epoch. After a charter they refill, as after a restart
 
 ## Test
 
-`EpochCacheTest` covers the rule, and not its use by the routes.
+`EpochCacheTest` covers the rule, and passed with the gateway's caches as they were. `AssetScaleCacheIT` failed then: after a handover, neither was proven again. No test covers `follow`'s caches.
