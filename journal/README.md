@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. Older entries use the names that
-classes had at the time; [the note on names](names.md) gives the present ones.
+classes had at the time; [the note on names](names.md) gives the present ones. The developers, testers, reviewers and readers in these files were all models.
 
 | | |
 |---|---|

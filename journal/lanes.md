@@ -37,7 +37,7 @@ Either every member always uses its own lane, or a few shared dispersers make fa
 | What a member uploads | its transfers | its transfers | three times as much |
 | What a lying disperser costs | up to 17.5 s (given) | one deadline of 700 ms, once in 30 s | nothing |
 
-**We chose nine shared dispersers as the standard,** because the brief has storage nodes do the coding, the usual wait is shorter, and a member on a
+**We chose nine shared dispersers as the standard,** because the requirement has storage nodes do the coding, the usual wait is shorter, and a member on a
 thin link sends a third as much. It is closer than we expected: own lanes cost only 7% more CPU, and 100 ms. A consortium that cares only for the worst
 case should set `--dispersers 0`, and take 700 ms off the bound. A disperser for each member, `--dispersers 45`, has the faults of both: in its one run all members
 fell back during the warm-up, and stayed there.

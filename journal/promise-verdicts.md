@@ -203,7 +203,7 @@ The counts are of both runs together.
 | **P77** | **Broken** | B75, B680 | Held on 239 cases; evidence names only liars. That every lie leaves evidence was not checked |
 | P79, P80 | Held | | 34 and 49 cases |
 
-B40 and B75 need more lost disks and liars together than the brief allows. They count because P15 has no exceptions. These runs do not reach snapshots of memory, joint recovery, real power cuts or an outage longer than the id window.
+B40 and B75 need more lost disks and liars together than the requirement allows. They count because P15 has no exceptions. These runs do not reach snapshots of memory, joint recovery, real power cuts or an outage longer than the id window.
 
 On the same commit, 20,000 new seeds of the simulator, from 9,000,000, had no violation. **The whole campaign at full size was not run.** Two of its scenarios, `together-kill` and `kill-everything`, passed on `5908ddcf` at 5,000 a second, with 717,436 transfers. Only its own checker judged them.
 
@@ -484,3 +484,26 @@ The record was spoiled in 8 ways, and the intended check caught each.
 | P25, P28, P29, Q13 to Q17, Q23, Q32 | The checker has no model of the refusals' rules, and the load no freezes, rekeys or forged drafts |
 | Q34 to Q36 | The load edits and cancels no run, and has no import refused |
 | Q48, Q58 | The console and the HSM. No time |
+
+## Where the documents disagreed
+
+A model listed these at `936464d3`, and another checked them against 0.4.0. *Narrowed* means that the promise now states a limit which the product always had.
+
+| | They disagreed on | Now |
+|---|---|---|
+| D8 | Whether repair ends under a flood | P11 has the stronger statement |
+| D9 | Whether a forced recovery can lose a saved transfer | It can. P2 and P87 are narrowed. B2200 and B2321 closed two ways to such a loss |
+| D10 | One bad sector in old data, against P74 and P88 | Fixed in the code (B1184) |
+| D11 | Going back to the last release | P91 names 0.2.0 as its exception, and the manual agrees |
+| D12 | Why a process may stop | P20 is narrowed by a release that is too old, as in P101. The manual calls a lack of memory or a broken state a fault. A wrong PIN only prevents a start |
+| D13 | A restored orderer's wait, against P18 | The assumptions say that such a node is no part of a quorum |
+| D14 | What a wiped node does before it has its history | P15 is narrowed. Waiting would undo [the holders' early signing](packs.md) and [the echo's design](echo.md), and was not tried |
+| D15 | A restored folder after a reboot | Mostly fixed in the code. P15 is unchanged, and the rest is [B2210](bugs/B2210-restored-folder-after-a-reboot.md) |
+| D16 | A `ready` holder during a fork | Fixed in the code (B2073) |
+| D17 | Exit code 1 after money has moved | A partial import now ends with 3. P40 says that a file's 1 may be for one payment. A late cancellation's 1 refuses the cancellation |
+| D18 | Whether a bad row stops a `pain.001` | P43 is narrowed to CSV. It now says *pay* nothing, since an edit that fails its check sends notes (B2091) |
+| D19 | Whether a gateway can cheat TypeScript | Only with retired keys, as P48 and its README now say. B2370 limited that to 30 s for executors' keys |
+| D20 | What P19 leaves out | The HSM and small reservations are among its assumptions. Scattered junk is no exception, though there the bound is measured and not proved |
+| D21 | Notes with no line in the access log | P62 is unchanged, and the two pages that promised more now agree with it. Logging those notes would cost each bulk a sync, and was not tried |
+| D22 | What retired orderers' keys can do | P95 is narrowed to name nodes too, and P47 refers to it |
+| D23 | What clocks decide | `SECURITY.md` now names holds, reads and revocation |
