@@ -40,6 +40,7 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final FrameReader reader;
     private final SendQueue sendQueue;
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
+    private long heardNanos = openedNanos;
     private Peer peer;
     private boolean resting;
     private boolean closed;
@@ -92,6 +93,11 @@ final class Link extends ChannelInboundHandlerAdapter {
 
     Duration age() {
         return Duration.ofNanos(System.nanoTime() - openedNanos);
+    }
+
+    /** The time since its last whole message. Input that only waits for its turn does not count as silence. */
+    Duration silence() {
+        return unread.isEmpty() ? Duration.ofNanos(System.nanoTime() - heardNanos) : Duration.ZERO;
     }
 
     void rename(Peer name, int maxFrameBytes) {
@@ -219,6 +225,7 @@ final class Link extends ChannelInboundHandlerAdapter {
             release(unread.remove());
         }
         if (frame != null) {
+            heardNanos = System.nanoTime();
             links.received(peer, frame);
         }
     }

@@ -10,6 +10,7 @@ import granary.protocol.wire.Direction.End;
 import granary.protocol.wire.LinkRule;
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import java.util.Map;
 final class LinkAdmission {
     /** How long a link is kept that is only good for fetching a directory: an outsider's, or one that was made by chance. */
     private static final long BRIEF_LINK_MILLIS = 30_000;
+
+    /** How long a member's connection may be silent, and still keep its place from a new one. */
+    private static final long SAFE_SILENCE_MILLIS = 10_000;
 
     private final Links owner;
     private final Map<Peer, Link> links;
@@ -125,6 +129,9 @@ final class LinkAdmission {
     private void admitClient(PublicKey key, int member, Channel channel) {
         PeerQuota quota = memberQuotas.computeIfAbsent(member, _ -> new PeerQuota(memoryLimit::grew));
         var client = new ClientId(member, ++clientConnections);
+        if (!quota.hasRoomForConnection()) {
+            closeMostSilent(quota);
+        }
         if (quota.hasRoomForConnection()) {
             add(key, client, Link.Origin.ACCEPTED, channel, quota);
         } else {
@@ -133,6 +140,20 @@ final class LinkAdmission {
                     () -> client + " already has " + PeerQuota.MAX_CONNECTIONS + " connections");
             Link.abort(channel);
         }
+    }
+
+    /** Whoever relays a connection can keep it open after its client has gone, but cannot make it speak. */
+    private void closeMostSilent(PeerQuota quota) {
+        links.values().stream()
+                .filter(link -> link.quota() == quota && link.silence().toMillis() > SAFE_SILENCE_MILLIS)
+                .max(Comparator.comparing(Link::silence))
+                .ifPresent(link -> {
+                    owner.warn(
+                            LinkFailure.REFUSED_CLIENTS,
+                            () -> "dropped the silent link to " + link.peer() + ", whose member has "
+                                    + PeerQuota.MAX_CONNECTIONS + " connections");
+                    link.close();
+                });
     }
 
     private void add(PublicKey key, Peer peer, Link.Origin origin, Channel channel, PeerQuota quota) {

@@ -53,6 +53,26 @@ class LinkLimitsTest extends LinksFixture {
     }
 
     @Test
+    void connectionsThatOutliveTheirClientsGiveWayToANewOneButTheOldestStaysWhileItSpeaks() {
+        Probe store = net.start(STORE).nextIncarnation();
+        Probe oldest = net.client(0, STORE);
+        for (int i = 1; i < PeerQuota.MAX_CONNECTIONS; i++) {
+            net.client(0, STORE);
+            oldest.send(STORE, new Progress(1));
+        }
+        await(() -> net.metric(STORE, "links") == PeerQuota.MAX_CONNECTIONS + 1);
+
+        Probe late = net.client(net.genesis, Loopback.member(0), STORE);
+        await(() -> {
+            oldest.send(STORE, new Progress(1));
+            late.send(STORE, new Progress(2));
+            return store.received.removeIf(one -> one.message().equals(new Progress(2)));
+        });
+
+        assertThat(oldest.disconnected).isEmpty();
+    }
+
+    @Test
     void aMalformedFrameIsBlamedAndAnOversizedOneEndsTheLink() throws Exception {
         Probe store = net.start(STORE).nextIncarnation();
         try (SSLSocket socket = bareLink()) {
