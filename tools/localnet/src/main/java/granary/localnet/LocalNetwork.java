@@ -38,6 +38,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,19 +91,29 @@ public final class LocalNetwork implements AutoCloseable {
 
     /** Creates the folder with a timing that no plan can ask for, such as a short id window. */
     public static LocalNetwork create(Path dir, NetworkPlan plan, Instant created, Timing timing) {
+        return create(dir, plan, created, timing, plan.size()::of);
+    }
+
+    /** Creates the folder with layers of sizes that no plan can ask for. */
+    public static LocalNetwork create(Path dir, NetworkPlan plan, ToIntFunction<Layer> sizes) {
+        return create(dir, plan, Instant.now(), plan.terms().timing(), sizes);
+    }
+
+    private static LocalNetwork create(
+            Path dir, NetworkPlan plan, Instant created, Timing timing, ToIntFunction<Layer> sizes) {
         var networkFolder = new NetworkFolder(dir);
         try {
             Files.createDirectories(networkFolder.dir());
         } catch (IOException e) {
             throw new SetupException("cannot make the folder " + networkFolder.dir() + ": " + e, e);
         }
-        PortRange ports = PortRange.findFree(
-                Stream.of(Layer.values()).mapToInt(plan.size()::of).sum());
+        PortRange ports =
+                PortRange.findFree(Stream.of(Layer.values()).mapToInt(sizes).sum());
         try {
             var network = new LocalNetwork(
                     networkFolder,
                     networkFolder.exclusively(
-                            () -> new LocalNetworkCreator(networkFolder, plan).found(ports, created, timing)),
+                            () -> new LocalNetworkCreator(networkFolder, plan, sizes).found(ports, created, timing)),
                     _ -> ports);
             network.processes.onKeysMade(networkFolder.homes());
             return network;

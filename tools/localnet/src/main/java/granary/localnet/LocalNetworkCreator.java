@@ -22,16 +22,19 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Makes a local network's keys, genesis and empty nodes. If it is interrupted, it can start over. */
 final class LocalNetworkCreator {
     private final NetworkFolder networkFolder;
     private final NetworkPlan plan;
+    private final ToIntFunction<Layer> sizes;
     private final byte[] secret = KeyFile.newSecret();
     private final DemoKeys keys;
 
-    LocalNetworkCreator(NetworkFolder networkFolder, NetworkPlan plan) {
+    LocalNetworkCreator(NetworkFolder networkFolder, NetworkPlan plan, ToIntFunction<Layer> sizes) {
+        this.sizes = sizes;
         this.networkFolder = networkFolder;
         this.plan = plan;
         keys = new DemoKeys(secret, plan.signing());
@@ -112,7 +115,7 @@ final class LocalNetworkCreator {
         int taken = 0;
         for (Layer layer : Layer.values()) {
             var seats = new ArrayList<Seat>();
-            for (int index = 0; index < plan.size().of(layer); index++, taken++) {
+            for (int index = 0; index < sizes.applyAsInt(layer); index++, taken++) {
                 PublicKey key = Ed25519.SCHEME
                         .signer(keys.nodeSeed(new NodeId(layer, index)))
                         .publicKey();

@@ -80,12 +80,17 @@ public final class BoundsTrial {
         var plan = new NetworkPlan(
                 NetworkPlan.Size.SMALL, 2_000_000, 1_000_000_000, NetworkPlan.Signing.SHARED, true, terms);
         List<String> failures;
-        try (LocalNetwork network = LocalNetwork.create(Path.of(args[0]), plan);
+        try (LocalNetwork network = LocalNetwork.create(Path.of(args[0]), plan, BoundsTrial::sizeOf);
                 var hostile = new ClientRuntime(6)) {
             failures = new BoundsTrial(network).run(hostile, Duration.ofSeconds(Long.parseLong(args[1])));
         }
         System.out.println(failures.isEmpty() ? "passed" : "FAILED: " + String.join("; ", failures));
         System.exit(failures.isEmpty() ? 0 : 1);
+    }
+
+    /** One executor lies while another is paused, and it takes seven to survive that. */
+    private static int sizeOf(Layer layer) {
+        return layer == Layer.EXECUTION ? 7 : NetworkPlan.Size.SMALL.of(layer);
     }
 
     private List<String> run(ClientRuntime hostile, Duration length) throws InterruptedException, IOException {

@@ -17,6 +17,7 @@ import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
 import granary.runtime.KeyFile;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -140,7 +142,21 @@ public final class HonestTraffic {
                 .POST(HttpRequest.BodyPublishers.ofString(
                         "{\"from\": " + GATEWAYS_PAYER + ", \"to\": 1, \"amount\": \"1\"}"))
                 .build();
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         byGateway.add(
-                http.sendAsync(request, HttpResponse.BodyHandlers.discarding()), answer -> answer.statusCode() == 200);
+                send(request, deadlineNanos),
+                status -> status == HttpURLConnection.HTTP_OK && System.nanoTime() - deadlineNanos < 0);
+    }
+
+    /** In a halt a gateway answers 503 without waiting, and its caller must repeat the request. */
+    private CompletableFuture<Integer> send(HttpRequest request, long deadlineNanos) {
+        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .thenApply(HttpResponse::statusCode)
+                .thenCompose(status ->
+                        status == HttpURLConnection.HTTP_UNAVAILABLE && System.nanoTime() - deadlineNanos < 0
+                                ? CompletableFuture.supplyAsync(
+                                                () -> request, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS))
+                                        .thenCompose(again -> send(again, deadlineNanos))
+                                : CompletableFuture.completedFuture(status));
     }
 }
