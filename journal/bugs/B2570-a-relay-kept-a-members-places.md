@@ -5,7 +5,7 @@
 While a gateway could reach too few nodes, it dialed the addresses of founders that had been replaced. Whoever had such an address, and no key at all, passed those dials on to the executors and never closed them.
 The member's 64 places at each executor were then gone for hours, and its gateway answered 503 long after the outage.
 
-**Cause.** [B42](B42-relayed-handshakes.md) made a dialer refuse every node but the one that it dialed. A dial by chance, to a founder's address or to a contact, has to accept any node. The dialer closed such a link after 30 s, but only the relay saw that.
+**Cause.** [B42](B42-relayed-handshake.md) made a dialer refuse every node but the one that it dialed. A dial by chance, to a founder's address or to a contact, has to accept any node. The dialer closed such a link after 30 s, but only the relay saw that.
 
 **Fix.** A member that has no place left gets the place of its most silent connection, if that has sent no whole message for 10 s. A relay can keep a connection open, but cannot make it speak.
 
