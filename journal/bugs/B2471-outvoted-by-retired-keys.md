@@ -1,14 +1,14 @@
-# B2471: an executor that retired keys have outvoted stays halted after the handover
+# B2471: an executor that retired keys had outvoted stayed halted after the handover
 
-**Open.** Found by reading the code, by a model, and then shown in the simulator.
+**Fixed.** Found by reading the code, by a model, and then shown in the simulator.
 
 An executor was cut off while f + 1 others were replaced. Their old keys signed a false root for its last height. It halted, advised a wipe, and stayed so in the new epoch until it was restarted.
 
-**Cause.** A halt outlives the keys on whose word it rests.
+**Cause.** A halt outlived the keys on whose word it rested.
 
-**What was tried.** An outvoted executor loaded its ledger again when it entered an epoch. That was undone, since independent testing found it worse.
-An executor whose state was really wrong came back too. More than 512 blocks later it took a snapshot, was not outvoted again, and said `ready` with a wrong record in its history. One changed class stood in for bad memory, and no client believed that record.
+**Fix.** An outvoted executor loads its ledger again when it enters an epoch, as a restart would have it do.
+That was once undone, since independent testing showed that an executor which was really wrong came back too. It now halts again: see [B2520](B2520-a-wrong-history-said-ready.md).
 
-**What is left to try.** Compare the lowest frontier of a snapshot's backfill with the node's own history. By reading, a late restart of such an executor has the same hole, and that would close both.
+**Cost.** An executor whose state is really wrong runs once more after each handover, until it finds that out.
 
-**Test.** `FalseHistoryTest.anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover` is expected to fail.
+**Test.** `FalseHistoryTest.anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover` failed without the fix.

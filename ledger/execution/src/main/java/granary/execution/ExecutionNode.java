@@ -8,6 +8,7 @@ import granary.execution.chain.EchoedChain;
 import granary.execution.chain.LogReader;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.Ledger;
+import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.EarlyWatches;
@@ -35,6 +36,7 @@ import granary.protocol.request.Priority;
 import granary.protocol.rows.TieredDisk;
 import granary.protocol.state.Attestation;
 import granary.protocol.verify.Verifier;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -53,10 +55,11 @@ import org.slf4j.LoggerFactory;
  *       replica.
  *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot, or has applied a block that lost in a fork.
  *   <li>Either to <b>halted</b>, when a quorum of executors signs another root, or confirms another chain than the one
- *       that it has finished. It stays halted until it is restarted.
+ *       that it has finished, or when a block's record proves wrong. It stays halted until it is restarted.
+ *   <li><b>Halted</b> by another root to <b>loading</b>, when it enters an epoch, since retired keys may have signed that root.
  * </ul>
  *
- * <p>The block log and its echoes go on in all three. Entering an epoch changes no state, and the ledger stays in memory.
+ * <p>The block log and its echoes go on in all three. Otherwise entering an epoch changes no state, and the ledger stays in memory.
  * A newcomer does all of this but sign and echo. A leaver drops its ledger, and only serves its block log.
  */
 public final class ExecutionNode implements NodeMachine {
@@ -94,6 +97,7 @@ public final class ExecutionNode implements NodeMachine {
 
     private @Nullable String haltedBecause;
 
+    private boolean isOutvoted;
     private long lastHeight;
 
     public ExecutionNode(NodeIdentity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
@@ -215,6 +219,13 @@ public final class ExecutionNode implements NodeMachine {
         supply.enter(next.verifier());
         // This comes last, because it lets the ledger run on.
         chain.enter(next);
+        if (isOutvoted) {
+            // If its state is really wrong, the new epoch's executors will outvote it again.
+            isOutvoted = false;
+            haltedBecause = null;
+            LOG.warn("The epoch whose keys outvoted this executor has ended, so it loads its ledger again.");
+            archive.afterWritten(this::load);
+        }
     }
 
     @Override
@@ -328,6 +339,12 @@ public final class ExecutionNode implements NodeMachine {
         });
     }
 
+    private void onOutvoted(String reason) {
+        isOutvoted = haltedBecause == null;
+        host.monitor().count("alarm.outvoted", 1);
+        halt(reason);
+    }
+
     private void halt(String reason) {
         if (haltedBecause != null) {
             return;
@@ -391,10 +408,17 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void contradicted() {
+            isOutvoted = false;
             if (haltedBecause == null) {
                 host.monitor().count("alarm.outvoted", 1);
                 halt("the other executors have confirmed a chain that conflicts with the blocks in its data");
             }
+        }
+
+        @Override
+        public void ranDifferently(long height) {
+            host.monitor().count("alarm.outvoted", 1);
+            halt("block " + height + " gave another record than the one in its data");
         }
 
         @Override
@@ -415,14 +439,23 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void outvoted(Attestation theirs) {
-            host.monitor().count("alarm.outvoted", 1);
-            halt("a quorum of executors signed another root at height " + theirs.height());
+            onOutvoted("a quorum of executors signed another root at height " + theirs.height());
             LOG.error("Their state root is {}.", theirs.stateRoot());
         }
 
         @Override
         public long height() {
             return replica == null ? lastHeight : replica.height();
+        }
+
+        @Override
+        public HistoryFrontier history() {
+            return Objects.requireNonNull(replica).history();
+        }
+
+        @Override
+        public void refuted() {
+            onOutvoted("a quorum of executors sealed another history than the one in its data");
         }
 
         @Override

@@ -13,6 +13,7 @@ import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.LedgerSize;
 import granary.execution.ledger.PackedTransactions;
+import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.ClientRequestHandler;
@@ -25,6 +26,7 @@ import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Parallel;
 import granary.protocol.state.Attestation;
+import granary.protocol.state.BlockRecord;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,9 @@ final class Replica {
 
         /** A confirmed block does not continue the blocks that the ledger has finished. */
         void contradicted();
+
+        /** A block gave another record than before the restart, so its entries and keys on disk may be wrong. */
+        void ranDifferently(long height);
     }
 
     private record Running(ReadyBlock block, BlockExecution run) {}
@@ -84,6 +89,10 @@ final class Replica {
 
     private @Nullable Long waitingSinceMillis;
     private int unwrittenBlocks;
+
+    /** Whether the blocks so far had all run before the restart too. */
+    private boolean isRepeating = true;
+
     private boolean yielding;
     private boolean paused;
     private boolean closed;
@@ -121,6 +130,10 @@ final class Replica {
 
     long height() {
         return ledger.head().height();
+    }
+
+    HistoryFrontier history() {
+        return ledger.head().history();
     }
 
     LedgerSize size() {
@@ -304,6 +317,13 @@ final class Replica {
     }
 
     private void finish(ReadyBlock source, ExecutedBlock block) {
+        Optional<BlockRecord> earlier =
+                isRepeating ? node.archive.blocks().earlierOf(block.record()) : Optional.empty();
+        isRepeating = earlier.isPresent();
+        if (isRepeating && !earlier.get().equals(block.record())) {
+            node.listener.ranDifferently(block.height());
+            return;
+        }
         Signed<Attestation> attestation = node.attestor.attest(
                 block.head(), source.finalization(), node.chain.follower().tip().height());
         unwrittenBlocks++;

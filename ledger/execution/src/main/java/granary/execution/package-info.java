@@ -32,7 +32,7 @@
  *       place of its own. It waits for their echoes, of which the honest ones are enough.
  *   <li><b>Clients:</b> what they can make it hold or do is bounded for each member. The id window is bounded
  *       by the chain's own budget, and {@code HeapRequirement} turns that into the heap that a node needs.
- *   <li><b>Itself:</b> when a quorum signs another root, it halts. When its mark shows that its disk is old, it counts as
+ *   <li><b>Itself:</b> when a quorum signs another root, or a block that it has run proves wrong, it halts. When its mark shows that its disk is old, it counts as
  *       faulty until its peers have confirmed its log.
  * </ul>
  *

@@ -4,6 +4,7 @@ import granary.execution.checkpoint.CheckpointFile;
 import granary.execution.ledger.ExecutedBlock;
 import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.HistoryFrontier;
+import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.history.SealedHead;
 import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.execution.ledger.register.LeafPatches;
@@ -75,6 +76,7 @@ public final class Archive {
     private ArchiveGaps gaps;
     private long checkpointHeight;
     private long checkpointMillis;
+    private HistoryFrontier checkpointHistory = HistoryFrontier.EMPTY;
 
     /** The archive holds nothing that cannot be computed again, so an empty one is simply a ledger at height 0. */
     public Archive(NodeIdentity identity, Host host, Disk disk) {
@@ -164,8 +166,7 @@ public final class Archive {
         var restorer =
                 new LedgerRestorer(disk, blocks, epoch, opening, host.random().nextLong());
         restorer.restore(host.workers(), restored -> {
-            checkpointHeight = restored.ledger().head().height();
-            checkpointMillis = restored.ledger().head().timeMillis();
+            noteCheckpoint(restored.ledger().head());
             resumeKeyLogs(restored.ledger().register().keyLogHeads());
             done.accept(restored);
         });
@@ -290,13 +291,20 @@ public final class Archive {
         var writes = deleteGenerations(0, snapshot.height())
                 .put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode())
                 .put(ArchiveTable.GAP.key(), gaps.encode());
+        // The backfill compares these with the sealed history, and an abandoned download may have written over them.
+        StoredBlocks.putPeaks(writes, checkpointHistory);
         disk.sync(writes, durable);
     }
 
     void commit(Checkpoint checkpoint, Writes contents, Runnable durable) {
-        checkpointHeight = checkpoint.head().height();
-        checkpointMillis = checkpoint.head().timeMillis();
+        noteCheckpoint(checkpoint.head());
         disk.sync(contents.put(ArchiveTable.CHECKPOINT.key(), checkpoint.encode()), durable);
+    }
+
+    private void noteCheckpoint(LedgerHead head) {
+        checkpointHeight = head.height();
+        checkpointMillis = head.timeMillis();
+        checkpointHistory = head.history();
     }
 
     private void resumeKeyLogs(List<KeyLogHead> heads) {

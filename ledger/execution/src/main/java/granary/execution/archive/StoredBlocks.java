@@ -9,6 +9,7 @@ import granary.protocol.genesis.Signed;
 import granary.protocol.port.Disk;
 import granary.protocol.port.UnreadableDataException;
 import granary.protocol.port.Writes;
+import granary.protocol.rows.LostRowsException;
 import granary.protocol.state.Attestation;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Result;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -134,6 +136,23 @@ public final class StoredBlocks {
             byte[] stored = disk.get(ArchiveTable.SUBTREE.key(height, level));
             return stored != null && !Arrays.equals(stored, completed.get(level).encode());
         });
+    }
+
+    /** Whether a peak that ends with a held block is stored with another hash. Damaged rows contradict nothing. */
+    public boolean contradicts(HistoryFrontier sealed, LongPredicate isHeld) {
+        return HistoryFrontier.peaksOf(sealed.size()).stream()
+                .filter(peak -> isHeld.test(peak.lastHeight()))
+                .anyMatch(peak -> LostRowsException.unlessLost(() -> findSubtree(peak))
+                        .flatMap(Function.identity())
+                        .filter(stored -> !stored.equals(sealed.peak(peak.level())))
+                        .isPresent());
+    }
+
+    /** Returns the record that is stored for the same block, which differs only if one run of that block was wrong. */
+    public Optional<BlockRecord> earlierOf(BlockRecord record) {
+        return LostRowsException.unlessLost(() -> findRecord(record.height()))
+                .flatMap(Function.identity())
+                .filter(stored -> stored.block().equals(record.block()));
     }
 
     public HistoryFrontier frontier(long size) {

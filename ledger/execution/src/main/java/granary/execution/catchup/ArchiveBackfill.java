@@ -2,6 +2,7 @@ package granary.execution.catchup;
 
 import granary.execution.archive.Archive;
 import granary.execution.archive.ArchiveGap;
+import granary.execution.archive.ArchiveGaps;
 import granary.execution.archive.IdIndex;
 import granary.execution.archive.StoredBlocks;
 import granary.execution.ledger.history.HistoryFrontier;
@@ -18,13 +19,15 @@ import granary.protocol.state.Result;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Backfills the block records, results and uses of payment keys that a snapshot skipped, newest first, a stretch of blocks at a time.
  *
  * <p>It always has one trusted frontier of the history tree. A peer offers an earlier frontier and the records between,
  * and they are accepted if appending the records to that frontier gives the trusted one. The earlier frontier is then
- * trusted in turn, and each record's root authenticates its block's results.
+ * trusted in turn, and each record's root authenticates its block's results. It must agree with the blocks that
+ * the node has run, since a node that lags compares no root with its peers.
  */
 final class ArchiveBackfill {
     /** The old blocks whose results are fetched and verified together. */
@@ -39,14 +42,19 @@ final class ArchiveBackfill {
         }
     }
 
-    private record Stretch(HistoryFrontier before, List<BlockRecord> records, Writes writes) {}
+    private record Stretch(HistoryFrontier before, List<BlockRecord> records, Writes writes, boolean refutesOwn) {}
 
     private final Archive archive;
     private final ChunkFetcher fetcher;
     private final KeyLogBackfill keyLogs;
+    private final Runnable refuted;
 
-    /** The key logs' heads are those of a height at or above the gap. */
-    ArchiveBackfill(Archive archive, ChunkFetcher fetcher, List<KeyLogHead> heads) {
+    /**
+     * @param heads the key logs' heads at a height at or above the gap
+     * @param refuted runs in place of a stretch's callback if the node's own blocks are wrong. Nothing is then stored
+     */
+    ArchiveBackfill(Archive archive, ChunkFetcher fetcher, List<KeyLogHead> heads, Runnable refuted) {
+        this.refuted = refuted;
         keyLogs = new KeyLogBackfill(archive, fetcher, heads);
         this.archive = archive;
         this.fetcher = fetcher;
@@ -56,7 +64,14 @@ final class ArchiveBackfill {
     void fillStretch(ArchiveGap gap, HistoryFrontier trusted, Consumer<Progress> done) {
         long last = gap.heldFrom() - 1;
         long first = Math.max(gap.heldThrough() + 1, last - BLOCKS_PER_STRETCH + 1);
-        fetcher.fetch(new ChunkQuery.Records(first, last), answer -> checkRecords(answer, first, trusted), stretch -> {
+        ArchiveGaps gaps = archive.gaps();
+        LongPredicate isHeld = height -> height <= gap.heldThrough() && !gaps.touches(height, height);
+        var wanted = new ChunkQuery.Records(first, last);
+        fetcher.fetch(wanted, answer -> checkRecords(answer, first, trusted, isHeld), stretch -> {
+            if (stretch.refutesOwn) {
+                refuted.run();
+                return;
+            }
             var progress = new Progress(new ArchiveGap(gap.heldThrough(), first), stretch.before, stretch.records);
             var downloads = new ArrayList<>(keyLogs.downloads(first, last));
             chunksOf(stretch.records).forEach(chunk -> downloads.add(download(chunk)));
@@ -93,7 +108,7 @@ final class ArchiveBackfill {
         return chunks;
     }
 
-    private static Stretch checkRecords(byte[] answer, long first, HistoryFrontier trusted) {
+    private Stretch checkRecords(byte[] answer, long first, HistoryFrontier trusted, LongPredicate isHeld) {
         return LayoutReader.decode(answer, in -> {
             HistoryFrontier before = HistoryFrontier.read(in);
             MalformedException.require(before.size() == first - 1, "the frontier is of another height");
@@ -107,7 +122,12 @@ final class ArchiveBackfill {
                 frontier = grown.frontier();
             }
             MalformedException.require(frontier.equals(trusted), "the records are not those of history");
-            return new Stretch(before, records, writes);
+            StoredBlocks own = archive.blocks();
+            boolean refutesOwn = own.contradicts(before, isHeld)
+                    || !records.stream()
+                            .allMatch(record ->
+                                    own.earlierOf(record).orElse(record).equals(record));
+            return new Stretch(before, records, writes, refutesOwn);
         });
     }
 

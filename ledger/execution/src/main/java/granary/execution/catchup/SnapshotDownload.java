@@ -13,6 +13,7 @@ import granary.protocol.message.ChunkQuery;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
+import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Seal;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
@@ -42,6 +43,10 @@ final class SnapshotDownload {
     private final LedgerHead head;
     private final int pages;
     private final List<KeyLogHead> keyLogs = new ArrayList<>();
+
+    /** The stretches of the id window, newest first. */
+    private final List<ArchiveBackfill.Progress> window = new ArrayList<>();
+
     private int pagesStored;
     private ArchiveGap gap;
 
@@ -59,10 +64,25 @@ final class SnapshotDownload {
         return head.height();
     }
 
-    void start(Runnable complete) {
+    void start(Runnable complete, Runnable refuted) {
         DownloadQueue.run(
                 IntStream.range(0, pages).mapToObj(this::download).toList(),
-                () -> fillWindow(head.history(), complete));
+                () -> fillWindow(head.history(), complete, refuted));
+    }
+
+    /** Whether the complete snapshot shows that a shorter history is wrong. Its blocks may have run during the download. */
+    boolean refutes(HistoryFrontier own) {
+        ArchiveBackfill.Progress nearest = window.stream()
+                .filter(stretch -> stretch.trusted().size() <= own.size())
+                .findFirst()
+                .orElse(window.getLast());
+        HistoryFrontier sealed = nearest.trusted();
+        for (BlockRecord record : nearest.records()) {
+            if (record.height() <= own.size()) {
+                sealed = sealed.append(record).frontier();
+            }
+        }
+        return sealed.contradicts(own);
     }
 
     /** Makes the complete snapshot the checkpoint. */
@@ -101,14 +121,15 @@ final class SnapshotDownload {
     }
 
     /** Without every result that is still in the window, a transfer that is sent again would be paid twice. */
-    private void fillWindow(HistoryFrontier trusted, Runnable complete) {
+    private void fillWindow(HistoryFrontier trusted, Runnable complete, Runnable refuted) {
         long earliestMillis = IdWindow.earliestBlockMillis(verifier.epoch().timing(), head.timeMillis());
-        new ArchiveBackfill(archive, fetcher, keyLogs).fillStretch(gap, trusted, progress -> {
+        new ArchiveBackfill(archive, fetcher, keyLogs, refuted).fillStretch(gap, trusted, progress -> {
             gap = progress.gap();
+            window.add(progress);
             if (gap.isClosed() || progress.heldFromMillis() < earliestMillis) {
                 complete.run();
             } else {
-                fillWindow(progress.trusted(), complete);
+                fillWindow(progress.trusted(), complete, refuted);
             }
         });
     }

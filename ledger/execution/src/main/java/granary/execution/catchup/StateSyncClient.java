@@ -36,6 +36,12 @@ public final class StateSyncClient {
     public interface Listener {
         long height();
 
+        /** The history of the running ledger. */
+        HistoryFrontier history();
+
+        /** A sealed history shows that blocks which this executor has run gave wrong records. */
+        void refuted();
+
         long tipHeight();
 
         /** Whether a quorum of orderers has shown that this node's epoch is the present one. */
@@ -281,19 +287,24 @@ public final class StateSyncClient {
         var download = new SnapshotDownload(identity.verifier(), archive, fetcher, offer);
         downloadStartedMillis = host.clock().steadyMillis();
         enter(new Downloading(download));
-        download.start(() -> {
-            if (download.height() > listener.height()) {
-                host.monitor().count("snapshot.adopted", 1);
-                enter(new Downloaded());
-                listener.restartAfter(download::adopt);
-            } else {
-                stop();
-            }
-        });
+        download.start(() -> onDownloaded(download), listener::refuted);
+    }
+
+    private void onDownloaded(SnapshotDownload download) {
+        if (download.height() <= listener.height()) {
+            stop();
+        } else if (download.refutes(listener.history())) {
+            listener.refuted();
+        } else {
+            host.monitor().count("snapshot.adopted", 1);
+            enter(new Downloaded());
+            listener.restartAfter(download::adopt);
+        }
     }
 
     private void refill(HistoryFrontier trusted) {
-        new ArchiveBackfill(archive, fetcher, archive.keyLogHeads()).fillStretch(archive.gap(), trusted, progress -> {
+        var backfill = new ArchiveBackfill(archive, fetcher, archive.keyLogHeads(), listener::refuted);
+        backfill.fillStretch(archive.gap(), trusted, progress -> {
             archive.hold(progress.gap().heldFrom(), trusted.size());
             repair.onStretchFilled(progress.records());
             if (archive.gap().heldFrom() == progress.gap().heldFrom()

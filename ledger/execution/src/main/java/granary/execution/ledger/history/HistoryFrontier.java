@@ -64,6 +64,14 @@ public record HistoryFrontier(long size, List<Hash> peaks) implements Encodable 
         return peaks.get(Long.bitCount(size >>> level) - 1);
     }
 
+    /** Whether the two have different hashes for a peak that they share. At equal sizes, that is any difference. */
+    public boolean contradicts(HistoryFrontier other) {
+        List<Subtree> theirs = peaksOf(other.size);
+        return peaksOf(size).stream()
+                .filter(theirs::contains)
+                .anyMatch(shared -> !peak(shared.level()).equals(other.peak(shared.level())));
+    }
+
     /** Returns the Merkle path from the record of that height to this frontier's root. */
     public MerklePath path(long height, Function<Subtree, Hash> completeSubtrees) {
         var siblings = new ArrayList<Hash>();

@@ -30,7 +30,6 @@ import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -112,7 +111,6 @@ class FalseHistoryTest {
     }
 
     @Test
-    @KnownBug(value = "B2471", failsWith = "readiness of")
     void anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover() {
         SimNode victim = ledger.execution().getLast();
         List<SimNode> stolen = List.copyOf(ledger.execution().subList(0, 2));
