@@ -152,7 +152,7 @@ public final class ClientMachine implements Machine {
         floor = new Floor();
         var responseVerifier = new ResponseVerifier(verifier, host, peerHealth, ledger);
         sender = new RetryingSender(verifier, member, memberKey, host, peerHealth, ledger, this::onInvalid);
-        watches = new WatchCounter(host.network());
+        watches = new WatchCounter(host.network(), epoch.capacity());
         var watching = host.with(watches);
         receiptWatcher = new ReceiptWatcher(watching, epoch, member, new ExecutorSelector(epoch, member, peerHealth));
         var window = new SendWindow(epoch, member, host.clock());

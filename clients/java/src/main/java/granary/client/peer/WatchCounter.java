@@ -1,5 +1,6 @@
 package granary.client.peer;
 
+import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
@@ -15,14 +16,16 @@ import java.util.Map;
 public final class WatchCounter implements Network {
     /**
      * The most answers to watches that one executor may still send without slowing its link. A repeated watch may get
-     * no answer of its own, so the count must be capped. This is twice a member's quota.
+     * no answer of its own, so the count must be capped. This is twice a member's quota, and grows with the capacity likewise.
      */
     private static final int MAX_UNANSWERED = 65_536;
 
     private final Network network;
+    private final int maxUnanswered;
     private final Map<Peer, Integer> unanswered = new HashMap<>();
 
-    public WatchCounter(Network network) {
+    public WatchCounter(Network network, Capacity capacity) {
+        maxUnanswered = capacity.scaled(MAX_UNANSWERED);
         this.network = network;
     }
 
@@ -63,7 +66,7 @@ public final class WatchCounter implements Network {
     private void count(Peer to, Message message) {
         if (message instanceof ClientMessage.Watch watch) {
             unanswered.put(
-                    to, Math.min(unanswered.getOrDefault(to, 0) + watch.keys().size(), MAX_UNANSWERED));
+                    to, Math.min(unanswered.getOrDefault(to, 0) + watch.keys().size(), maxUnanswered));
         }
     }
 }
