@@ -55,8 +55,8 @@ import org.slf4j.LoggerFactory;
  *       replica.
  *   <li><b>Running</b> to <b>loading</b>, when it adopts a snapshot, or has applied a block that lost in a fork.
  *   <li>Either to <b>halted</b>, when a quorum of executors signs another root, or confirms another chain than the one
- *       that it has finished, or when a block's record proves wrong. It stays halted until it is restarted.
- *   <li><b>Halted</b> by another root to <b>loading</b>, when it enters an epoch, since retired keys may have signed that root.
+ *       that it has finished, or when a block's record proves wrong.
+ *   <li><b>Halted</b> to <b>loading</b>, when it enters an epoch, since retired keys may have misled it.
  * </ul>
  *
  * <p>The block log and its echoes go on in all three. Otherwise entering an epoch changes no state, and the ledger stays in memory.
@@ -97,7 +97,9 @@ public final class ExecutionNode implements NodeMachine {
 
     private @Nullable String haltedBecause;
 
-    private boolean isOutvoted;
+    /** A node that halted while it was loading does not resume, since that load may still be under way. */
+    private boolean resumesInNextEpoch;
+
     private long lastHeight;
 
     public ExecutionNode(NodeIdentity identity, Host host, Disk disk, OpeningAccounts opening, ExecutionTuning tuning) {
@@ -217,15 +219,15 @@ public final class ExecutionNode implements NodeMachine {
         stateSyncClient.enter(next);
         withReplica(current -> current.enter(next));
         supply.enter(next.verifier());
-        // This comes last, because it lets the ledger run on.
-        chain.enter(next);
-        if (isOutvoted) {
-            // If its state is really wrong, the new epoch's executors will outvote it again.
-            isOutvoted = false;
+        if (resumesInNextEpoch) {
+            // If its data is really wrong, it will halt again.
+            resumesInNextEpoch = false;
             haltedBecause = null;
-            LOG.warn("The epoch whose keys outvoted this executor has ended, so it loads its ledger again.");
+            LOG.warn("The epoch in which this executor halted has ended, so it loads its ledger again.");
             archive.afterWritten(this::load);
         }
+        // This comes last, because it lets the ledger run on.
+        chain.enter(next);
     }
 
     @Override
@@ -339,17 +341,12 @@ public final class ExecutionNode implements NodeMachine {
         });
     }
 
-    private void onOutvoted(String reason) {
-        isOutvoted = haltedBecause == null;
-        host.monitor().count("alarm.outvoted", 1);
-        halt(reason);
-    }
-
     private void halt(String reason) {
         if (haltedBecause != null) {
             return;
         }
         haltedBecause = reason + "; stop this node, empty its data folder, and start it again";
+        resumesInNextEpoch = replica != null;
         LOG.error("Halted: {}.", haltedBecause);
         stopLedger();
     }
@@ -408,7 +405,6 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void contradicted() {
-            isOutvoted = false;
             if (haltedBecause == null) {
                 host.monitor().count("alarm.outvoted", 1);
                 halt("the other executors have confirmed a chain that conflicts with the blocks in its data");
@@ -439,7 +435,8 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void outvoted(Attestation theirs) {
-            onOutvoted("a quorum of executors signed another root at height " + theirs.height());
+            host.monitor().count("alarm.outvoted", 1);
+            halt("a quorum of executors signed another root at height " + theirs.height());
             LOG.error("Their state root is {}.", theirs.stateRoot());
         }
 
@@ -455,7 +452,8 @@ public final class ExecutionNode implements NodeMachine {
 
         @Override
         public void refuted() {
-            onOutvoted("a quorum of executors sealed another history than the one in its data");
+            host.monitor().count("alarm.outvoted", 1);
+            halt("a quorum of executors sealed another history than the one in its data");
         }
 
         @Override

@@ -145,6 +145,9 @@ public final class EchoedChain {
         tipFinalization.enter(next);
         forks.enter(next.verifier());
         follower.enter(next.verifier());
+        if (confirmedElsewhere != null && isOfEndedEpoch(confirmedElsewhere)) {
+            confirmedElsewhere = null;
+        }
         onSealed(opening);
         startHeight = Math.min(startHeight, log.top().height());
         echoes.onSynced();
@@ -212,7 +215,11 @@ public final class EchoedChain {
 
     public void onEchoed(NodeId peer, BlockHeader block) {
         recovery.doubtStopOf(peer);
-        if (block.height() < 0 || block.epoch() < opening.epoch() || !tally.hears(peer) || recovery.isStopped()) {
+        if (block.height() < 0
+                || block.epoch() < opening.epoch()
+                || block.votingEpoch() > opening.epoch()
+                || !tally.hears(peer)
+                || recovery.isStopped()) {
             return;
         }
         int alike = tally.addEcho(peer, block);
@@ -398,12 +405,21 @@ public final class EchoedChain {
         confirmedElsewhere = null;
         if (block.digest().equals(own)) {
             log.confirm(block.height());
-        } else if (block.height() <= log.confirmedHeight()) {
+        } else if (block.height() <= log.confirmedHeight() && !overrulesJump(block)) {
             listener.contradicted();
         } else {
             restartFrom(block);
             log.confirm(block.height());
         }
+    }
+
+    /** Whether the log has jumped over the opening block on the word of keys which may since have retired. */
+    private boolean overrulesJump(BlockHeader block) {
+        return block.equals(opening) && isOfEndedEpoch(log.top()) && log.gap().contains(block.height());
+    }
+
+    private boolean isOfEndedEpoch(BlockHeader block) {
+        return block.votingEpoch() < opening.epoch();
     }
 
     /** A node that has lost its log counts as faulty anyway. It waits for no seal, since all may have lost theirs. */

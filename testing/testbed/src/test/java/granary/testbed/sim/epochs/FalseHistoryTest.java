@@ -15,6 +15,7 @@ import granary.protocol.chain.Vote;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Role;
 import granary.protocol.message.ChainMessage;
@@ -32,6 +33,7 @@ import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.ledger.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,6 +136,46 @@ class FalseHistoryTest {
         stolen.forEach(SimNode::markFaulty);
         lies.forEach(world.links()::inject);
         world.runUntil(() -> victim.status().state() == NodeStatus.State.HALTED);
+
+        stillUnaware.lift();
+
+        world.pollUntil(
+                () -> "readiness of " + victim.status(), () -> victim.epoch().number() == 1 && victim.isReady());
+        ledger.execution().get(2).crash();
+        saveInNewestEpoch(ledger);
+    }
+
+    /** The block is of that epoch, and so far above the victim's last. Nobody has its contents. */
+    @ParameterizedTest
+    @CsvSource({"3, 0, 0", "2, 0, 1", "2, 0, 15", "2, 0, 1000000", "2, 1, 1000000", "3, 5, 1000000"})
+    void anExecutorToWhichRetiredKeysConfirmedAFalseBlockGoesOnOnceItHasTheHandover(
+            int keys, long epoch, long blocksAbove) {
+        SimNode victim = ledger.execution().getLast();
+        List<SimNode> stolen = List.copyOf(ledger.execution().subList(0, keys));
+        SimNetwork.Rule unaware = world.links().drop(sent -> sent.to().equals(victim));
+        world.runFor(3000);
+        BlockHeader last = ledger.checkers().chain().header(victim.height());
+        long view = Epoch.openingViewOf(epoch) + last.view() + 1;
+        long height = last.height() + blocksAbove;
+        var forged = new BlockHeader(view, height, view - 1, Hash.ZERO, last.timeMillis() + 1, Hash.ZERO);
+        var root = new Attestation(height, forged.digest(), forged.timeMillis(), Hash.ZERO, Hash.ZERO);
+        List<SimMessage> lies = stolen.stream()
+                .flatMap(thief -> Stream.of(
+                                new ExecutionMessage.Echoed(forged),
+                                new ExecutionMessage.Attested(thief.identity().signed(root)))
+                        .map(lie -> new SimMessage(thief, victim, lie, 0)))
+                .toList();
+        ledger.replacing(stolen.stream().map(SimNode::id).toList()).enact();
+        saveInNewestEpoch(ledger);
+        SimNetwork.Rule stillUnaware = world.links()
+                .drop(sent -> sent.to().equals(victim)
+                        && lies.stream().noneMatch(lie -> lie.message().equals(sent.message())));
+        unaware.lift();
+        stolen.forEach(SimNode::markFaulty);
+        for (SimMessage lie : lies) {
+            world.links().inject(lie);
+            world.runFor(200);
+        }
 
         stillUnaware.lift();
 
