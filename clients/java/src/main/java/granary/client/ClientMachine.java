@@ -76,6 +76,9 @@ public final class ClientMachine implements Machine {
      */
     private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
 
+    /** Ledger time may be a second ahead of honest clocks, and this client's clock a second behind them. */
+    private static final long CLOCKS_APART_MILLIS = 2000;
+
     private final int member;
     private final Signer memberKey;
     private final Host lifelongHost;
@@ -260,6 +263,12 @@ public final class ClientMachine implements Machine {
     /** Serves {@link GranaryClient#tipSince}. */
     Optional<ChainMessage.Tip> tipSince(long millis) {
         return epochCheck.tipSince(millis);
+    }
+
+    /** Serves {@link GranaryClient#confirmEpoch}. */
+    void confirmEpoch(long timeoutMillis, Consumer<Optional<Long>> answer) {
+        long nowMillis = Math.max(host.clock().wallMillis(), ledger.estimateMillis());
+        calls.confirmEpoch(nowMillis + CLOCKS_APART_MILLIS, timeoutMillis, answer);
     }
 
     /** Serves {@link GranaryClient#refusals}. */

@@ -316,6 +316,14 @@ public final class GranaryClient implements AutoCloseable {
         return verifier().epoch();
     }
 
+    /**
+     * Returns the number of an epoch that had not ended when this call began. What its executors had proven by then cannot
+     * have come from retired keys. It times out unless a quorum of storage nodes answers, or blocks go on being made.
+     */
+    public CompletableFuture<Long> confirmEpoch(Duration timeout) {
+        return proven(timeout, ClientMachine::confirmEpoch);
+    }
+
     /** Returns the verifier of that {@link #epoch}. */
     public Verifier verifier() {
         return Objects.requireNonNull(newest.get());

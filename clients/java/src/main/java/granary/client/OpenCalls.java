@@ -28,6 +28,11 @@ final class OpenCalls {
         void make(long timeoutMillis, Consumer<T> answer);
     }
 
+    /** Says that an epoch lasted beyond a ledger time. Like any answer, it is held until that is shown. */
+    private record Lasted(long epoch, long beyondMillis) {
+        static final Lasted UNKNOWN = new Lasted(-1, 0);
+    }
+
     private final Clock clock;
     private final Timing timing;
     private final Set<Call<?>> open = new LinkedHashSet<>();
@@ -70,6 +75,15 @@ final class OpenCalls {
 
     <T> void read(long timeoutMillis, Consumer<Optional<T>> answer, Maker<Optional<T>> maker) {
         make(timeoutMillis, Optional.empty(), answer, maker);
+    }
+
+    /** Answers with an epoch that the storage nodes have named since this call, or that has a header beyond that time. */
+    void confirmEpoch(long beyondMillis, long timeoutMillis, Consumer<Optional<Long>> answer) {
+        make(
+                timeoutMillis,
+                Lasted.UNKNOWN,
+                lasted -> answer.accept(Optional.of(lasted.epoch()).filter(_ -> !lasted.equals(Lasted.UNKNOWN))),
+                (_, done) -> done.accept(new Lasted(floor().epoch(), beyondMillis)));
     }
 
     /** @param unanswered what the caller gets if nothing is proven in time */
@@ -126,6 +140,7 @@ final class OpenCalls {
                 case Answer.Expired expired -> expired.key().id().closesMillis(timing);
                 case Answer.Refused refused
                 when !refused.proof().isOwn() -> refused.key().id().closesMillis(timing);
+                case Lasted lasted -> lasted.beyondMillis();
                 default -> EpochCheck.ANY_TIME;
             };
         }

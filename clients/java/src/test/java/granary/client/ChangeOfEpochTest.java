@@ -26,6 +26,7 @@ import granary.protocol.verify.Verifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +152,22 @@ class ChangeOfEpochTest {
         assertThat(toldAbsent(row("expiry", "epoch-1-present").transaction().key()))
                 .isInstanceOf(Answer.Expired.class);
         assertThat(toldAbsent(NEW.key())).isInstanceOf(Answer.Unknown.class);
+    }
+
+    /** B2540. The epoch began a second ago, which is recent enough for any read. */
+    @Test
+    void onlyNewsConfirmsAnEpoch() {
+        var nodes = withSilentStorage(FIRST, HOUR_MILLIS + 1000);
+
+        assertThat(confirmed(nodes)).isEmpty();
+
+        nodes = withSilentStorage(FIRST, HOUR_MILLIS + 1000);
+        nodes.confirmationMillis = 100;
+        assertThat(confirmed(nodes)).contains(1L);
+    }
+
+    private static Optional<Long> confirmed(ScriptedExecutors nodes) {
+        return nodes.answerTo((client, done) -> client.confirmEpoch(TIMEOUT_MILLIS, done), (_, _) -> {});
     }
 
     private static Answer toldAbsent(TransactionKey key) {

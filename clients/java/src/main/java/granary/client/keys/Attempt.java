@@ -110,7 +110,7 @@ public final class Attempt {
                 claimant.member(),
                 claimant.log(),
                 claimant.memberKey().publicKey(),
-                view.timeMillis(),
+                view.sinceMillis(),
                 all,
                 fingerprint,
                 detail);

@@ -33,6 +33,7 @@ final class KeyCache implements AutoCloseable {
     private final CacheStore store;
     private volatile MerkleFrontier frontier;
     private volatile KeyCursor cursor = KeyCursor.UNPROVEN;
+    private volatile long confirmedMillis;
     private volatile @Nullable RuntimeException failure;
 
     KeyCache(Path folder) {
@@ -48,6 +49,15 @@ final class KeyCache implements AutoCloseable {
 
     KeyCursor cursor() {
         return cursor;
+    }
+
+    /** The time of the latest cursor whose epoch was seen to go on after it had been read, or 0. */
+    long confirmedMillis() {
+        return confirmedMillis;
+    }
+
+    void confirm(KeyCursor earlier) {
+        confirmedMillis = earlier.timeMillis();
     }
 
     Optional<KeyUse> find(PaymentKey key) {

@@ -25,6 +25,11 @@ public interface KeyLedger {
         return true;
     }
 
+    /** Whether that epoch had not ended when this call began. */
+    default CompletableFuture<Boolean> goesOn(long epoch, Duration timeout) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Returns the most weight that the client sends ahead of its receipts. */
     default int mostInFlight() {
         return Block.STANDARD_WEIGHT;
@@ -46,6 +51,11 @@ public interface KeyLedger {
             @Override
             public boolean stands(long epoch, long height, long timeMillis) {
                 return client.epoch().isWithin(epoch, height, timeMillis);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> goesOn(long epoch, Duration timeout) {
+                return client.confirmEpoch(timeout).thenApply(present -> present == epoch);
             }
 
             @Override

@@ -34,6 +34,9 @@ final class KeyLogFollower implements AutoCloseable {
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
     private static final int PAGES_AT_ONCE = 7;
 
+    /** A claim is dated by the last confirmation of the epoch, and so may lose one part in this many of its id window. */
+    private static final int CONFIRMATIONS_PER_WINDOW = 30;
+
     /** These failures say nothing against the cache, and a new one would meet them too. */
     private static final Pattern SHORTAGE =
             Pattern.compile("No space left|quota exceeded|File too large|Too many open files|Read-only file system");
@@ -57,6 +60,7 @@ final class KeyLogFollower implements AutoCloseable {
     private volatile boolean wanted;
     private volatile boolean closed;
     private @Nullable CompletableFuture<KeyLogReading> longPoll;
+    private CompletableFuture<?> confirming = CompletableFuture.completedFuture(null);
     private boolean hasFailedBefore;
 
     /** The latest view, if the cache has the whole log, and a future that completes when another takes its place. */
@@ -240,7 +244,21 @@ final class KeyLogFollower implements AutoCloseable {
             pause(PAUSE_AFTER_NOTHING);
         }
         gated = gated && cache.find(PaymentKeys.UPGRADED).isEmpty();
+        confirmEpoch(cache);
         publish(new KeyView(cache), provenNanos);
+    }
+
+    /** A read may be believed for a while after its epoch has ended. A claim that rested on a false one could not be recalled. */
+    private void confirmEpoch(KeyCache cache) {
+        KeyCursor cursor = cache.cursor();
+        long periodMillis = claimant.genesis().timing().idWindowMillis() / CONFIRMATIONS_PER_WINDOW;
+        if (confirming.isDone() && cursor.timeMillis() - cache.confirmedMillis() > periodMillis) {
+            confirming = ledger.goesOn(cursor.epoch(), READ_TIMEOUT).thenAccept(goesOn -> {
+                if (goesOn) {
+                    cache.confirm(cursor);
+                }
+            });
+        }
     }
 
     /** A cache that has just been opened, or whose last read went unanswered, may be longer than the log. */

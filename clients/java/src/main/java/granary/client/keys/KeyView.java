@@ -9,21 +9,23 @@ import java.util.Optional;
 public final class KeyView {
     private final KeyCache cache;
     private final KeyCursor cursor;
+    private final long confirmedMillis;
     private final long lastHeightShown;
 
     KeyView(KeyCache cache) {
-        this(cache, cache.cursor(), Long.MAX_VALUE);
+        this(cache, cache.cursor(), cache.confirmedMillis(), Long.MAX_VALUE);
     }
 
-    private KeyView(KeyCache cache, KeyCursor cursor, long lastHeightShown) {
+    private KeyView(KeyCache cache, KeyCursor cursor, long confirmedMillis, long lastHeightShown) {
         this.cache = cache;
         this.cursor = cursor;
+        this.confirmedMillis = confirmedMillis;
         this.lastHeightShown = lastHeightShown;
     }
 
     /** Returns this view without any later uses, for an answer that must be true at its height. */
     public KeyView exact() {
-        return new KeyView(cache, cursor, height());
+        return new KeyView(cache, cursor, confirmedMillis, height());
     }
 
     /** Returns the key's one use, if it had been used. Throws a {@link TradeException} if the cache must be rebuilt. */
@@ -44,6 +46,11 @@ public final class KeyView {
 
     boolean standsIn(KeyLedger ledger) {
         return ledger.stands(cursor.epoch(), cursor.height(), cursor.timeMillis());
+    }
+
+    /** Returns the time through which a claim may vouch for this view. Retired keys might have hidden later uses. */
+    long sinceMillis() {
+        return Math.min(confirmedMillis, timeMillis());
     }
 
     public long height() {

@@ -85,6 +85,10 @@ final class KeyedCall {
                 if (open().isEmpty() || (sentAny && !timeLeft.get().isPositive())) {
                     break;
                 }
+                if (!leavesTimeToRun(view)) {
+                    var _ = follower.await(this::leavesTimeToRun, timeLeft).orElseThrow(follower::unanswered);
+                    continue;
+                }
                 neededHeight = view.height() + 1;
                 attempt(new Attempt(claimant, view, keys, open(), previous, timeLeft), sign);
             }
@@ -94,6 +98,12 @@ final class KeyedCall {
             }
         }
         return List.copyOf(answers);
+    }
+
+    /** A claim runs only within an id window of its time, which is old after a start or an outage. */
+    private boolean leavesTimeToRun(KeyView view) {
+        return view.timeMillis() - view.sinceMillis()
+                <= claimant.genesis().timing().idWindowMillis() / 2;
     }
 
     private void attempt(Attempt attempt, Function<Attempt, List<Transaction>> sign) {
@@ -202,7 +212,7 @@ final class KeyedCall {
         if (claim == null
                 || claim.member() != claimant.member()
                 || claim.log() != claimant.log()
-                || claim.sinceMillis() > view.timeMillis()) {
+                || claim.sinceMillis() > view.sinceMillis()) {
             throw new IllegalArgumentException("a transaction lacks a claim of this attempt");
         }
         for (PaymentKey guard : claim.keys().subList(1, claim.keys().size())) {

@@ -51,6 +51,7 @@ final class FakeKeyLedger implements KeyLedger {
     private final Queue<RuntimeException> thrown = new ConcurrentLinkedQueue<>();
     private boolean holding;
     private boolean lagging;
+    private boolean retired;
     private int failingFrom = Integer.MAX_VALUE;
 
     @Override
@@ -101,6 +102,21 @@ final class FakeKeyLedger implements KeyLedger {
         openingHeight = log.getLast().height() + 1;
         height = openingHeight;
         fill(usedNext);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Boolean> goesOn(long ofEpoch, Duration timeout) {
+        return CompletableFuture.completedFuture(ofEpoch == epoch && !retired);
+    }
+
+    /** Ends the epoch unseen. Its retired keys then serve the log without its last use, until {@link #tellHandover}. */
+    synchronized void hideLastUseWithRetiredKeys() {
+        retired = true;
+    }
+
+    synchronized void tellHandover() {
+        retired = false;
+        handOver(log.size(), List.of());
     }
 
     /** Exchanges the key of one use, and leaves all later ones as they are. */
@@ -184,7 +200,7 @@ final class FakeKeyLedger implements KeyLedger {
             failed.countDown();
             throw new IllegalStateException("no executor answers");
         }
-        int size = log.size() - (lagging ? 1 : 0);
+        int size = log.size() - (lagging || retired ? 1 : 0);
         int end = Math.min(size, (from / KeyLogReading.PAGE + 1) * KeyLogReading.PAGE);
         timeMillis++;
         MerkleFrontier before = PackedUses.of(log.subList(0, from)).appendTo(MerkleFrontier.EMPTY);

@@ -3,6 +3,7 @@ package granary.client.keys;
 import static granary.client.SampleGenesis.GENESIS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import granary.client.SampleGenesis;
 import granary.client.answer.KeyLogReading;
@@ -219,6 +220,30 @@ class PaymentKeysTest {
             pay(payer, INVOICE);
         }
         assertThat(ledger.usesOf(INVOICE)).hasSize(1);
+    }
+
+    /** B2540. The first case has a confirmed view from before the key was paid, and the second has none. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClaimDoesNotVouchForWhatRetiredKeysHaveProven(boolean wasRunning) {
+        ledger.fill(keys(0, 10));
+        try (var running = open("running")) {
+            running.view(patience());
+            synchronized (ledger) {
+                ledger.fill(List.of(INVOICE));
+                ledger.hideLastUseWithRetiredKeys();
+                ledger.pass(Duration.ofSeconds(20));
+            }
+            try (var started = open("started")) {
+                PaymentKeys fooled = wasRunning ? running : started;
+                assertThat(fooled.view(patience()).find(INVOICE)).isEmpty();
+
+                var _ = catchThrowable(() -> pay(fooled, INVOICE, PaymentKeys.within(Duration.ofSeconds(1))));
+                ledger.tellHandover();
+
+                assertThat(ledger.usesOf(INVOICE)).containsExactly(pay(fooled, INVOICE));
+            }
+        }
     }
 
     /** B2451. */
@@ -533,8 +558,12 @@ class PaymentKeysTest {
     }
 
     private static KeyUse pay(PaymentKeys payer, PaymentKey key) {
+        return pay(payer, key, patience());
+    }
+
+    private static KeyUse pay(PaymentKeys payer, PaymentKey key, Supplier<Duration> timeLeft) {
         List<KeyAnswer> answers =
-                payer.use(List.of(key), patience(), attempt -> List.of(transfer(attempt, attempt.claim(0, CONTENT))));
+                payer.use(List.of(key), timeLeft, attempt -> List.of(transfer(attempt, attempt.claim(0, CONTENT))));
         return ((KeyAnswer.Used) answers.getFirst()).use();
     }
 
