@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * Thrown for a setup problem that the operator must put right: a file, a folder, a port or an option. The message says
  * what, in full.
  */
-public final class SetupException extends RuntimeException {
+public class SetupException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     public SetupException(String problem) {

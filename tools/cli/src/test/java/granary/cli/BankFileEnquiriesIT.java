@@ -120,6 +120,29 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(gateway.balance(payee)).isEqualTo("2.00");
     }
 
+    /** B2543. */
+    @Test
+    void anUnusableTableOfIbansIsNamedAndItsFilePaysOnceItIsMended() throws IOException {
+        String file = byIban(paying("unusable", payer, List.of(new Payment("A", payee, "1"))));
+        String table = "iban,account\n" + iban + "," + payer;
+
+        for (String spoiled : List.of(table, table + "\nsecret,1\n")) {
+            Files.writeString(ibans, spoiled);
+            assertThat(List.of(
+                            gateway.payFile("?wait=120", file).join(),
+                            gateway.get(endToEnd(payer, "A")),
+                            gateway.get("/v1/accounts/" + payer + "/statement?format=camt.053")))
+                    .allSatisfy(reply -> assertThat(reply.problem("signer-unavailable")
+                                    .get("detail")
+                                    .asString())
+                            .contains("ibans.csv")
+                            .doesNotContain("secret"));
+        }
+        Files.writeString(ibans, table + "\n");
+        pay(file);
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
+    }
+
     /** A cancellation is for good, so a kill must not lose who asked for it (B781). */
     @Test
     void eachCancellationIsInTheLogOfSignatures() throws IOException {

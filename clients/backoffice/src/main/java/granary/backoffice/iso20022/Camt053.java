@@ -54,6 +54,9 @@ public final class Camt053 implements XmlDocument {
 
     /** Throws a {@link TradeException} if an amount has more digits than the standard allows, since nothing is rounded. */
     public static XmlDocument of(AccountStatement statement, Epoch epoch, IbanTable ibans, long nowMillis) {
+        // An error can be reported only before the document has begun.
+        var _ = ibans.ibanOf(statement.account().number());
+        statement.entries().forEach(entry -> ibans.ibanOf(entry.counterparty()));
         return new Camt053(statement, epoch, ibans, nowMillis);
     }
 

@@ -25,8 +25,16 @@ public final class IbanFile {
         this.file = file;
     }
 
-    /** Returns what {@link IbanTable#read} would now. */
+    /** Returns what {@link IbanTable#read} would now, or throws an {@link UnusableIbansException}. */
     public synchronized IbanTable read() {
+        try {
+            return present();
+        } catch (SetupException e) {
+            throw new UnusableIbansException(e);
+        }
+    }
+
+    private IbanTable present() {
         Optional<Stamp> now = stamp();
         while (table == null || !now.equals(parsed)) {
             // The old table must not take up room while the new one is built.

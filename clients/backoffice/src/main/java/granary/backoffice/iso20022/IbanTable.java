@@ -65,8 +65,8 @@ public final class IbanTable {
     /** The first digits of an account's number are another account's. */
     private void requireUncut(Collection<String> used) {
         if (mayBeCut && used.contains(lastIban)) {
-            throw new SetupException(
-                    FILE + " has no line end after its last number, so it may have been cut. If it is whole, add one");
+            throw new UnusableIbansException(
+                    "has no line end after its last number, so it may have been cut. If it is whole, add one");
         }
     }
 

@@ -1,5 +1,6 @@
 package granary.gateway.http;
 
+import granary.backoffice.iso20022.UnusableIbansException;
 import granary.client.trade.TradeException;
 import granary.gateway.access.NotGrantedException;
 import granary.protocol.codec.MalformedException;
@@ -13,6 +14,7 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.MethodNotAllowedResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -85,7 +87,9 @@ public final class ErrorMapper {
         if (stopping) {
             return foreseen(failure).orElseGet(ErrorMapper::stopped);
         }
-        if (failure instanceof CompletionException && failure.getCause() instanceof SignerUnavailableException cause) {
+        if (failure instanceof CompletionException
+                && failure.getCause() instanceof RuntimeException cause
+                && (cause instanceof SignerUnavailableException || cause instanceof UnusableIbansException)) {
             return problem(cause);
         }
         if (failure instanceof SignerUnavailableException) {
@@ -93,6 +97,14 @@ public final class ErrorMapper {
                 LOG.error("a key cannot sign, and its caller was told to try again: {}", failure.getMessage());
             }
             return Problem.SIGNER_UNAVAILABLE.because("the gateway's log says more");
+        }
+        if (failure instanceof UnusableIbansException) {
+            if (mayLog()) {
+                LOG.error(
+                        "a caller was told to try again, because {}",
+                        Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+            }
+            return Problem.SIGNER_UNAVAILABLE.because("the gateway's " + failure.getMessage());
         }
         boolean ofDisk = failure instanceof DiskFailedException
                 || failure instanceof DiskDamagedException

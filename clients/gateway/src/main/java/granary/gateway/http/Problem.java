@@ -36,7 +36,9 @@ public enum Problem {
     UNANSWERED(503, RetryAdvice.SAME, "The ledger proved no answer in time"),
     BELOW_FLOOR(503, RetryAdvice.SAME, "The ledger has not been seen to reach that height"),
     SIGNER_UNAVAILABLE(
-            503, RetryAdvice.SAME, "A key or a route is missing here, or its HSM or gateway is away or locked"),
+            503,
+            RetryAdvice.SAME,
+            "A key, a route or an IBAN is missing here, or its HSM or gateway is away or locked"),
     JOURNAL_FAILED(503, RetryAdvice.SAME, "The gateway cannot write to its disk, and the outcome is unknown");
 
     private final int status;
