@@ -252,8 +252,7 @@ class SpoiledRepeatsIT extends GatewayFixture {
     @ValueSource(strings = {"-2d", "+2d"})
     void onAWrongClock(String error) throws InterruptedException {
         assumeTrue(Files.exists(FAKETIME) || System.getenv("CI") != null, "faketime is not installed");
-        String clock = "FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1 %s -m -f %s"
-                .formatted(FAKETIME, error);
+        String clock = clockOffBy(error);
         repeatCommands(line -> awaitEnd(launch(clock, line + " --timeout 3")));
 
         URI url = process.url().orElseThrow();
@@ -277,6 +276,27 @@ class SpoiledRepeatsIT extends GatewayFixture {
             skewed.waitFor();
             killAndStartAgain();
         }
+    }
+
+    /** B2545. */
+    @ParameterizedTest
+    @ValueSource(strings = {"transfer", "transfer --at +1s", "hold place --poster 7 --releaser 7 --expires +1h"})
+    void aDraftFromASlowClockRuns(String command) {
+        assumeTrue(Files.exists(FAKETIME) || System.getenv("CI") != null, "faketime is not installed");
+        String file = "~/slow-%d.json".formatted(command.length());
+
+        Terminal.Ended drafted = awaitEnd(launch(
+                clockOffBy("-2d"),
+                "%s --from 30 --to 31 --amount 1 --asset UNIT@0 --draft %s".formatted(command, file)));
+
+        assertThat(drafted.exitCode()).as(drafted.toString()).isEqualTo(ExitCode.DONE);
+        granary.offline("trade sign %s --yes".formatted(file)).done();
+        granary.run("trade submit %s --wait", file).done();
+    }
+
+    private static String clockOffBy(String error) {
+        return "FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1 %s -m -f %s"
+                .formatted(FAKETIME, error);
     }
 
     private void repeatCommands(Function<String, Terminal.Ended> spoiled) {

@@ -96,7 +96,8 @@ final class TokenCommand extends BaseCommand {
                         "--may is read, send, route or sign, and --ceiling goes only with route and sign");
             }
             var grant = new TokenGrant(right, accounts(), ceilings());
-            Optional<Instant> end = Optional.ofNullable(expires).map(TimeArgument::ahead);
+            Optional<Instant> end =
+                    Optional.ofNullable(expires).map(time -> TimeArgument.ahead(time, System.currentTimeMillis()));
             GatewayConfig config = GatewayConfig.of(common.dir());
             LedgerAccess.open(common.dir()).close();
             var _ = GatewayData.operatorToken(config);

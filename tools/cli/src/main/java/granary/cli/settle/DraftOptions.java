@@ -9,6 +9,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.Transaction;
@@ -70,16 +71,21 @@ final class DraftOptions {
         return Bytes.wrap(bytes);
     }
 
-    TransactionId newId(Genesis genesis) {
-        return newId(genesis, opens);
+    /** The local clock may be slow, so the ledger is asked too. A clock that is much too fast fails that read. */
+    static long nowMillis(ProofBundle proofBundle) {
+        return Math.max(proofBundle.proofOf(new RecordKey.OfBook(0)).seal().timeMillis(), System.currentTimeMillis());
     }
 
-    static TransactionId newId(Genesis genesis, @Nullable String opens) {
+    TransactionId newId(Genesis genesis, long nowMillis) {
+        return newId(genesis, opens, nowMillis);
+    }
+
+    static TransactionId newId(Genesis genesis, @Nullable String opens, long nowMillis) {
         // By default the window opens a little before now, so that the transaction can run at once although ledger time
         // lags.
         long opensMillis = opens == null
-                ? System.currentTimeMillis() - genesis.timing().idSkewMillis()
-                : TimeArgument.ahead(opens).toEpochMilli();
+                ? nowMillis - genesis.timing().idSkewMillis()
+                : TimeArgument.ahead(opens, nowMillis).toEpochMilli();
         return Draft.idOpeningAt(genesis, opensMillis);
     }
 

@@ -98,7 +98,7 @@ public final class HoldCommand extends BaseCommand {
 
         @Override
         public Ending call() {
-            return sending.run(common, _ -> {
+            return sending.run(common, context -> {
                 ObjectNode hold = OperationSubmitter.operation("place-hold")
                         .put("from", from)
                         .put("to", to)
@@ -108,7 +108,10 @@ public final class HoldCommand extends BaseCommand {
                         .put("releaser", releaser);
                 return expires == null
                         ? hold
-                        : hold.put("expires", TimeArgument.ahead(expires).toString());
+                        : hold.put(
+                                "expires",
+                                TimeArgument.ahead(expires, DraftOptions.nowMillis(context.proofBundle()))
+                                        .toString());
             });
         }
     }

@@ -124,7 +124,10 @@ public final class NettingCommand extends BaseCommand {
             }
             requireFunds(netting.shortfalls(), scheme, proofBundle);
             Draft draft = drafting.draft(
-                    Netting.idAt(drafting.newId(ledger.genesis()).timeMillis(), netting.operations()),
+                    Netting.idAt(
+                            drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle))
+                                    .timeMillis(),
+                            netting.operations()),
                     netting.operations(),
                     proofBundle,
                     ledger.wallet(),

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -113,14 +114,17 @@ final class OperationSubmitter implements OptionalName {
         if (receiptFile != null) {
             throw new SetupException("a draft has no receipt yet. Give --receipt to 'trade submit'");
         }
-        var context = new Context(ledger, session.proofBundle(timeout.deadline()), id(ledger), new KeyNames(common));
+        ProofBundle proofBundle = session.proofBundle(timeout.deadline());
+        TransactionId id = id(ledger, () -> DraftOptions.nowMillis(proofBundle));
+        var context = new Context(ledger, proofBundle, id, new KeyNames(common));
         DraftFiles.create(common, draft(context, operation), draftFile);
         return Ending.DONE;
     }
 
     Ending send(CommonOptions common, LedgerAccess ledger, ClientSession session, Function<Context, SignedOrder> make) {
         CommandDeadline deadline = timeout.deadline();
-        TransactionId id = id(ledger);
+        // The id must be known even if the ledger does not answer.
+        TransactionId id = id(ledger, System::currentTimeMillis);
 
         var delivery = new OrderSubmitter(common, ledger, receiptFile, "repeat this command with --id " + id);
         var context = new Context(ledger, session.proofBundle(deadline), id, new KeyNames(common));
@@ -169,13 +173,13 @@ final class OperationSubmitter implements OptionalName {
                 .collect(Collectors.joining(" ", command.name() + " ", ""));
     }
 
-    private TransactionId id(LedgerAccess ledger) {
+    private TransactionId id(LedgerAccess ledger, LongSupplier nowMillis) {
         if (givenId != null && drafting.liesAhead()) {
             throw new SetupException("an id holds its own time, so give either --id or --at");
         }
         String text = givenId;
         return text == null
-                ? drafting.newId(ledger.genesis())
+                ? drafting.newId(ledger.genesis(), nowMillis.getAsLong())
                 : MalformedException.naming("--id", () -> TransactionId.parse(text));
     }
 

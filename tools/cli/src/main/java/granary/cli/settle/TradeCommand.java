@@ -87,9 +87,9 @@ public final class TradeCommand extends BaseCommand {
         public Integer call() {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
-                TransactionId id = drafting.newId(ledger.genesis());
                 ProofBundle proofBundle = session.proofBundle(timeout.deadline());
                 List<Operation> operations = OperationJson.read(UserFiles.read(terms), proofBundle);
+                TransactionId id = drafting.newId(ledger.genesis(), DraftOptions.nowMillis(proofBundle));
                 Draft draft =
                         drafting.draft(id, operations, proofBundle, ledger.wallet(), new KeyNames(common), List.of());
                 DraftFiles.create(common, draft, out);
@@ -260,8 +260,9 @@ public final class TradeCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft old = DraftFiles.read(file, ledger.epoch());
-                TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens));
                 CommandDeadline deadline = timeout.deadline();
+                long nowMillis = DraftOptions.nowMillis(session.proofBundle(deadline));
+                TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens, nowMillis));
                 if (session.millisUntil(old.closesMillis() + 1, deadline) > 0) {
                     throw new SetupException("it can still run until %s, and with a second draft both might"
                             .formatted(Instant.ofEpochMilli(old.closesMillis())));

@@ -40,8 +40,8 @@ public final class TimeArgument {
         }
     }
 
-    public static Instant ahead(String text) {
-        Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    public static Instant ahead(String text, long nowMillis) {
+        Instant now = Instant.ofEpochMilli(nowMillis).truncatedTo(ChronoUnit.SECONDS);
         Matcher ahead = AHEAD.matcher(text);
         if (ahead.matches()) {
             return now.plus(span(ahead));
