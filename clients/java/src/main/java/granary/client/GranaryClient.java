@@ -387,6 +387,7 @@ public final class GranaryClient implements AutoCloseable {
     public Optional<String> obstacle() {
         return ProtocolVersions.obstacleIn(directory().epoch())
                 .or(hosted.otherReleases()::explanation)
+                .or(hosted::keyRefusal)
                 .or(() -> Optional.ofNullable(clockDoubt.get()));
     }
 

@@ -18,6 +18,7 @@ import granary.runtime.link.OtherReleases;
 import granary.runtime.monitor.MetricsRegistry;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -77,6 +78,10 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
 
     public OtherReleases otherReleases() {
         return links.otherReleases();
+    }
+
+    public Optional<String> keyRefusal() {
+        return links.keyRefusal();
     }
 
     /** Completes on the machine's thread after its last event: exceptionally if it, or one of its tasks, threw. */

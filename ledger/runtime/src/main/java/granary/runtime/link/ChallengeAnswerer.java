@@ -57,11 +57,19 @@ final class ChallengeAnswerer {
             private boolean asked;
 
             @Override
+            protected void decodeLast(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+                if (!asked && links.roster().directory().nodes().containsKey(node)) {
+                    links.keyRefusals().add(node);
+                }
+            }
+
+            @Override
             protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
                 if (asked || input.readableBytes() < Hash.BYTES) {
                     return;
                 }
                 asked = true;
+                links.keyRefusals().remove(node);
                 byte[] challenge = new byte[Hash.BYTES];
                 input.readBytes(challenge);
                 add(new Asked(node, channel, LayoutReader.decode(challenge, Hash::read), () -> {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -83,6 +84,7 @@ final class Dialer {
                 misleading.clear();
                 if (expected() instanceof NodeId node) {
                     links.otherReleases().remove(node);
+                    links.keyRefusals().remove(Objects.requireNonNull(target.key()));
                 }
                 dialLater();
             }

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -63,6 +64,7 @@ public final class Links implements Network {
     private final LinkAdmission admission;
     private final UnwantedInput unwantedInput = new UnwantedInput();
     private final OtherReleases otherReleases = new OtherReleases();
+    private final KeyRefusals keyRefusals = new KeyRefusals();
     private volatile Roster roster;
     private @Nullable DialPlan dialPlan;
     private @Nullable ConnectionAcceptor acceptor;
@@ -227,6 +229,15 @@ public final class Links implements Network {
 
     public OtherReleases otherReleases() {
         return otherReleases;
+    }
+
+    /** Says that the nodes do not know this client's key, if it seems so. Any thread may call this method. */
+    public Optional<String> keyRefusal() {
+        return keyRefusals.explanation(epoch());
+    }
+
+    KeyRefusals keyRefusals() {
+        return keyRefusals;
     }
 
     public long unsentBytes() {
