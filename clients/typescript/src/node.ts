@@ -1,5 +1,5 @@
 /** What needs a file system, and so is not in the browser's bundle. */
-import { mkdir, open, readdir, readFile, rm, stat, writeFile } from 'node:fs/promises';
+import { mkdir, open, readdir, readFile, rm, stat } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { fromHex, type Hex } from './codec/bytes.ts';
@@ -21,37 +21,31 @@ export async function readKey(file: string): Promise<Signer> {
 
 /**
  * Keeps one network's floor in a folder, as the name of an empty file. A higher one is made before a lower one is
- * removed, so processes can share the folder without a lock, and no crash can lower the floor. A second file,
- * `HEIGHT.EPOCH`, marks the epoch, so that earlier releases can still share the folder.
+ * removed, so processes can share the folder without a lock, and no crash can lower the floor. The name is `HEIGHT.EPOCH`,
+ * or `HEIGHT` if the epoch is unknown. Earlier releases read only digits, so `0HEIGHT` repeats the former for them.
  */
 export function folderFloor(folder: string): FloorStore {
   const files = async () => {
     const made = await mkdir(folder, { recursive: true });
     if (made !== undefined) await sync(dirname(made), 'r');
     return (await readdir(folder))
-      .filter((name) => /^\d+(\.(\d+|any))?$/.test(name))
-      .map((name) => ({ name, height: Number.parseInt(name, 10), mark: name.split('.')[1] }));
+      .filter((name) => /^\d+(\.\d+)?$/.test(name))
+      .map((name) => {
+        const [height, epoch] = name.split('.').map(Number) as [number, number?];
+        return { name, height, epoch, isRepeat: /^0\d/.test(name) };
+      });
   };
   return {
     async load(ends = []) {
-      const all = await files();
-      const marked = new Set(all.filter(({ mark }) => mark).map(({ height }) => height));
-      const heights = all
-        .filter(({ height, mark }) => mark || !marked.has(height))
-        .map(({ height, mark = 'any' }) => bindingPart(height, mark === 'any' ? undefined : Number(mark), ends));
-      return Math.max(0, ...heights);
+      const kept = (await files()).filter(({ isRepeat }) => !isRepeat);
+      return Math.max(0, ...kept.map(({ height, epoch }) => bindingPart(height, epoch, ends)));
     },
     async raise(height, epoch) {
-      const own = String(epoch ?? 'any');
-      const lower = (await files()).filter((kept) => kept.height < height);
-      await writeFile(join(folder, `${height}.${own}`), '');
-      await sync(join(folder, String(height)), 'a');
+      const lower = (await files()).filter((kept) => kept.height < height && (kept.isRepeat || kept.epoch === epoch));
+      const names = epoch === undefined ? [`${height}`] : [`${height}.${epoch}`, `0${height}`];
+      await Promise.all(names.map((name) => sync(join(folder, name), 'a')));
       await sync(folder, 'r');
-      // A mark goes after its plain file, which alone would bind for ever.
-      for (const removed of [undefined, own]) {
-        const some = lower.filter(({ mark }) => mark === removed);
-        await Promise.all(some.map(({ name }) => rm(join(folder, name), { force: true })));
-      }
+      await Promise.all(lower.map(({ name }) => rm(join(folder, name), { force: true })));
     },
   };
 }

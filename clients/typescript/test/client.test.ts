@@ -203,7 +203,7 @@ describe('a read', () => {
     await beside.account(2);
     await clientOf([accountReply(9, 2n)], folderFloor(folder)).client.account(2);
 
-    assert.deepEqual((await readdir(folder)).sort(), ['9', '9.0']);
+    assert.deepEqual((await readdir(folder)).sort(), ['09', '9.0']);
     await assert.rejects(beside.account(2), stale);
     await Promise.all([12, 30, 11, 29].map((height) => folderFloor(folder).raise(height)));
     assert.equal(await folderFloor(folder).load(), 30);
