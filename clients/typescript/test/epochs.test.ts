@@ -203,6 +203,39 @@ describe('a client', () => {
     assert.equal(await afterHandover(), 2_000_000);
   });
 
+  test("keeps an earlier release's floor beside an equal or higher one of an ended epoch (B2542)", async (context) => {
+    for (const height of [100, 101]) {
+      for (const isEarlierFirst of [true, false]) {
+        const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
+        context.after(() => rm(folder, { recursive: true }));
+        const raises = [() => writeFile(join(folder, '100'), ''), () => folderFloor(folder).raise(height, 0)];
+        for (const raise of isEarlierFirst ? raises : raises.reverse()) await raise();
+
+        assert.equal(await folderFloor(folder).load([50]), 100);
+      }
+    }
+  });
+
+  test('follows a feed into a new epoch only if its last entry stands (B2541)', async () => {
+    const [sample] = decode(FeedProof, row('feed', 'epoch-0-present').proof).blocks.flatMap(({ entries }) => entries);
+    assert.ok(sample);
+    const entry = (sequence: number, amount: bigint) => ({ ...sample.entry, sequence, amount });
+    const afterHandover = async (lastAmount: bigint) => {
+      const client = clientAtFloor('');
+      let feed = [entry(0, 1n), entry(1, 2n)];
+      client.feed = async (_, cursor) =>
+        ({ value: { entries: feed.slice(cursor), nextCursor: feed.length, hasMore: false } }) as never;
+      const entries = client.follow(0, 1);
+      assert.deepEqual((await entries.next()).value, feed[1]);
+      feed = [entry(0, 1n), entry(1, lastAmount), entry(2, 3n)];
+      client.genesis.learn(handoversIn(row('handovers', 'first')));
+      return (await entries.next()).value;
+    };
+
+    assert.deepEqual(await afterHandover(2n), entry(2, 3n));
+    await assert.rejects(afterHandover(9n), /ruled out entry 1/);
+  });
+
   test("reads a payer's scale again after a handover (B2381)", async () => {
     const genesis = knowing('');
     const sent: unknown[] = [];

@@ -5,7 +5,7 @@ import { encode, i64 } from '../codec/layout.ts';
 import { holds, isVerdict, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
 import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
 import { type AssetId, formatAmount } from '../ledger/asset.ts';
-import type { Entry } from '../ledger/entry.ts';
+import { type Entry, entryHash } from '../ledger/entry.ts';
 import type { Epoch } from '../ledger/epoch.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey, windowOf } from '../ledger/id.ts';
@@ -177,13 +177,28 @@ export class GranaryClient {
     return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
   }
 
-  /** A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`. */
+  /**
+   * A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`.
+   * It throws a RangeError if a handover rules out an entry before its cursor, since another then takes that number.
+   */
   async *follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
-    for (let next = cursor; !options?.signal?.aborted; ) {
+    let last: Entry | undefined;
+    let readIn = this.genesis.epoch;
+    for (let next = cursor > 0 ? cursor - 1 : cursor; !options?.signal?.aborted; ) {
       try {
+        const { epoch } = this.genesis;
         const { value: page } = await this.feed(member, next, options);
+        if (last && readIn !== this.genesis.epoch) {
+          const [again] = (await this.feed(member, last.sequence, options)).value.entries;
+          if (!again || entryHash(again) !== entryHash(last))
+            throw new RangeError(
+              `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`,
+            );
+        }
+        readIn = epoch;
+        last = page.entries.at(-1) ?? last;
         next = page.nextCursor;
-        yield* page.entries;
+        yield* page.entries.filter(({ sequence }) => sequence >= cursor);
         if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
       } catch (error) {
         if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;

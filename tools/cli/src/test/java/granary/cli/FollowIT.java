@@ -3,6 +3,9 @@ package granary.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.cli.terminal.ExitCode;
+import granary.client.GranaryClient;
+import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -373,6 +376,56 @@ class FollowIT extends GatewayFixture {
             follower.destroyForcibly();
         }
         terminal.run("%s --catch-up", follow).done();
+    }
+
+    /** B2544. */
+    @Test
+    void aClientWhoseKeyWasReplacedSaysSo() {
+        try (var runtime = new ClientRuntime(1);
+                var client = GranaryClient.connect(
+                        runtime, DirectorySource.of(network.directory()), 17, network.clientKey(17))) {
+            client.book(17, Duration.ofSeconds(90)).join();
+            assertThat(client.obstacle()).isEmpty();
+
+            terminal.offline("amend --rekey-member 17").done();
+
+            Instant deadline = Instant.now().plusSeconds(60);
+            while (client.obstacle().isEmpty() && Instant.now().isBefore(deadline)) {
+                pause();
+            }
+            assertThat(client.book(17, Duration.ofSeconds(1)))
+                    .failsWithin(Duration.ofSeconds(60))
+                    .withThrowableThat()
+                    .withMessageContaining("refuse this client's key");
+        }
+    }
+
+    /** B2541. The edit stands for a restored backup, whose last entries a recovery has given up. */
+    @Test
+    void aRunningFollowerComparesItsTableWithTheLedgerOnceItsCursorHasMoved() throws Exception {
+        postgres.query("postgres", "CREATE DATABASE moved");
+        String follow = "follow " + postgres.url("moved") + " --member 24";
+        gateway.signed(TRANSFERS, transfer(23, 24, "1")).ok();
+        terminal.run("%s --catch-up", follow).done();
+        gateway.signed(TRANSFERS, transfer(23, 24, "1")).ok();
+        Process follower = terminal.start(follow);
+        try {
+            while (follower.isAlive()
+                    && postgres.query("moved", "SELECT 1 FROM granary_entries WHERE sequence = 1")
+                            .isEmpty()) {
+                pause();
+            }
+            postgres.query("moved", """
+                    UPDATE granary_feeds SET next_sequence = 1; DELETE FROM granary_entries WHERE sequence > 0;
+                    UPDATE granary_entries SET body_hash = sha256(body_hash)""");
+
+            assertThat(follower.waitFor(Duration.ofSeconds(90)))
+                    .as("the follower has ended")
+                    .isTrue();
+            assertThat(follower.exitValue()).isEqualTo(ExitCode.BAD_INPUT);
+        } finally {
+            follower.destroyForcibly();
+        }
     }
 
     @Test

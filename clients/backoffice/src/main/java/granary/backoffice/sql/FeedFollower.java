@@ -77,9 +77,7 @@ public final class FeedFollower {
             while (!copyFrom(tables.cursor(), tables, observer)) {
                 tables.prepare();
                 tables.checkLast();
-                if (epoch != client.epoch().number()) {
-                    requireSameHistory(tables);
-                }
+                requireSameHistory(tables);
             }
         } catch (SQLException e) {
             mayBeRestoring |= FeedTables.NO_KEY.equals(e.getSQLState());

@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.backoffice.iso20022.Camt053;
 import granary.backoffice.iso20022.IbanTable;
+import granary.client.FeedPosition;
 import granary.client.answer.AccountReading;
 import granary.client.answer.StatementAnswer;
 import granary.client.file.PaymentFile;
@@ -89,8 +90,16 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             OutputStream out = call.context().res().getOutputStream();
             write(out, "retry: " + PAUSE.toMillis());
 
-            while (call.isStillAdmitted()) {
-                cursor = relay(call, out, member, cursor);
+            var position = new FeedPosition(cursor);
+            try {
+                while (call.isStillAdmitted()) {
+                    relay(call, out, member, position);
+                }
+            } catch (FeedPosition.GivenUpException e) {
+                // This id is no cursor, so a reader that reconnects by itself is refused.
+                write(
+                        out,
+                        "event: given-up\nid: given-up\ndata: " + Json.object().put("detail", e.getMessage()));
             }
         } catch (IOException _) {
             // The reader has gone, which is how most streams end.
@@ -98,30 +107,29 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         }
     }
 
-    /** Always writes something, since only a write finds out that the reader has gone. Returns the next cursor. */
-    private long relay(ApiCall call, OutputStream out, int member, long cursor)
+    /** Always writes something, since only a write finds out that the reader has gone. */
+    private void relay(ApiCall call, OutputStream out, int member, FeedPosition position)
             throws IOException, InterruptedException {
         try {
             // A stream never says that there is no more, so an old page only delays it.
-            FeedPage page = services.client()
+            FeedPage page = position.read(cursor -> services.client()
                     .atFloor()
                     .feed(member, cursor, WAIT_FOR_NEWS, PAGE_TIMEOUT)
-                    .join();
+                    .join());
             if (page.size() == 0) {
                 write(out, ": nothing new");
-                return cursor;
+                return;
             }
             if (!call.share().tryHold(2 * MemoryCosts.ENTRY_BYTES * page.size())) {
                 write(out, ": this caller has its share of the memory");
                 Thread.sleep(PAUSE);
-                return cursor;
+                return;
             }
             write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + toJson(page, () -> PAGE_TIMEOUT));
-            return page.nextCursor();
+            position.pass(page.entries());
         } catch (CompletionException _) {
             write(out, ": the ledger has not answered");
             Thread.sleep(PAUSE);
-            return cursor;
         } finally {
             call.share().hold(0);
         }

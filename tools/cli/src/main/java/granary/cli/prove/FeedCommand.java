@@ -7,6 +7,7 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.AccountFinder;
+import granary.client.FeedPosition;
 import granary.client.file.EntryJson;
 import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
@@ -124,16 +125,19 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
         }
 
         void follow(long most) {
+            var position = new FeedPosition(cursor);
             while (next - cursor < most && !System.out.checkError()) {
                 try {
-                    FeedPage page = page(next, WAIT_FOR_NEWS);
-                    if (page.size() > 0) {
-                        show(
-                                page.entries().stream()
-                                        .limit(most - (next - cursor))
-                                        .toList(),
-                                page);
+                    FeedPage page = position.read(from -> page(from, WAIT_FOR_NEWS));
+                    List<Entry> entries = page.entries().stream()
+                            .limit(most - (next - cursor))
+                            .toList();
+                    if (!entries.isEmpty()) {
+                        show(entries, page);
+                        position.pass(entries);
                     }
+                } catch (FeedPosition.GivenUpException e) {
+                    throw new SetupException(String.valueOf(e.getMessage()), e);
                 } catch (TradeException e) {
                     common.progress("Still waiting at cursor " + next + ": " + e.getMessage());
                 }
