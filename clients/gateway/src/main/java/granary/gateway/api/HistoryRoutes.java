@@ -36,6 +36,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     private static final int MAX_STATEMENT_ENTRIES = 25_000;
     private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofSeconds(1);
 
     @Override
@@ -110,12 +111,13 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
     /** Always writes something, since only a write finds out that the reader has gone. */
     private void relay(ApiCall call, OutputStream out, int member, FeedPosition position)
             throws IOException, InterruptedException {
+        var keepAlive = new KeepAlive(LONGEST_SILENCE, () -> write(out, ": waiting for the ledger"));
         try {
             // A stream never says that there is no more, so an old page only delays it.
-            FeedPage page = position.read(cursor -> services.client()
+            FeedPage page = keepAlive.during(() -> position.read(cursor -> services.client()
                     .atFloor()
                     .feed(member, cursor, WAIT_FOR_NEWS, PAGE_TIMEOUT)
-                    .join());
+                    .join()));
             if (page.size() == 0) {
                 write(out, ": nothing new");
                 return;
@@ -125,7 +127,8 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                 Thread.sleep(PAUSE);
                 return;
             }
-            write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + toJson(page, () -> PAGE_TIMEOUT));
+            ObjectNode json = keepAlive.during(() -> toJson(page, () -> PAGE_TIMEOUT));
+            write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + json);
             position.pass(page.entries());
         } catch (CompletionException _) {
             write(out, ": the ledger has not answered");

@@ -102,7 +102,10 @@ public record CsvTable(
                         others.requireOneRow(named, written.get().lines().toList());
                     }
                     if (separator == ',') {
-                        decimals.forEach(column -> others.requireUnsplit(named, column, written));
+                        for (String column : decimals) {
+                            others.requireUnsplit(named, column, written);
+                            others.requireUnshifted(named, column, written);
+                        }
                     }
                     accept.accept(named, parse.apply(named.requireWhole()));
                     numbers.forEach(column -> column.add(named));

@@ -62,6 +62,23 @@ class CsvTableTest {
         assertThat(read(text)).singleElement().asString().contains("line 2", "may be one number");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to,reference,amount,memo\n7,Invoices 12,13,1500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12, 13, 1500.00\n",
+                "reference,to,amount,memo\nInvoices 12,13,7,1500.00\n"
+            })
+    void anUnquotedCommaThatMayHaveMovedTheAmountIsRefused(String text) throws IOException {
+        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "1500.00");
+    }
+
+    @Test
+    void aNumberAfterTheAmountIsNoDoubtIfTheCellsAreQuotedOrTheAmountHasItsPoint() throws IOException {
+        assertThat(read("to,reference,amount,memo\n7,\"a\",13,1500.00\n7,b,13.00,12.5\n7,c,13,4471\n"))
+                .containsExactly("7 13.000 a", "7 13.000 b", "7 13.000 c");
+    }
+
     @Test
     void aRowWithOnlyOneReadingIsRead() throws IOException {
         assertThat(read("to,amount,reference\n7,\"1\",\"250\"\n7,1.00,250\n7,150,4471\n7,1.250,x\n"))
