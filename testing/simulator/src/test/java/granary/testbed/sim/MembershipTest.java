@@ -25,6 +25,7 @@ import granary.protocol.port.Membership;
 import granary.protocol.port.Writes;
 import granary.protocol.verify.Fault;
 import granary.testbed.sim.EpochRig.Recorder;
+import granary.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -232,6 +233,32 @@ class MembershipTest {
             assertThat(process.monitor().hasBlamed(SEAT, Fault.BAD_CHARTER)).isEqualTo(!valid);
             assertThat(process.roster().directory().verifier().opening()).isEqualTo(opening);
         });
+    }
+
+    /** In the first case its operator steps in, as the runbook says. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @KnownBug(value = "B2523", failsWith = "its opening block", controls = 1)
+    void aNodeThatTookARivalHandoverFirstComesToTheTrueOne(boolean isHelped) {
+        SimAmendment amendment = rig.replacing(List.of());
+        var rival = new DirectoryContents(List.of(rig.handover(amendment.signed())), null, List.of());
+        Directory founding = stayer.roster().directory();
+        stayer.crash();
+        rig.enact(amendment);
+        stayer.replaceDirectory(founding.with(rival));
+        stayer.start();
+        world.runFor(5000);
+        assertThat(stayer.monitor().metric("alarm.rival_handover")).isPositive();
+
+        if (isHelped) {
+            stayer.replaceDirectory(founding);
+            stayer.wipe();
+        }
+        world.runFor(30_000);
+
+        assertThat(stayer.roster().directory().verifier().opening())
+                .as("its opening block")
+                .isEqualTo(world.node(SEAT).roster().directory().verifier().opening());
     }
 
     @Test
