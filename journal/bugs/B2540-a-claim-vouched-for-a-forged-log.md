@@ -26,6 +26,7 @@ A confirmation is a new answer from a quorum of storage nodes, or a final header
 
 An attempt can run for up to about 10 s less of its five minutes. A payer's first claim waits for one round trip to the storage nodes, or for 2 to 3 s if too few of them answer.
 Every 10 s each log costs one message to each storage node and executor. None of this was timed.
+A call that runs out of time in that wait has unknown outcomes. The first fix threw, so `pay` gave no pending report while storage was away, which `BankFilesIT` showed.
 
 ## What no fix in a client removes
 

@@ -86,7 +86,10 @@ final class KeyedCall {
                     break;
                 }
                 if (!leavesTimeToRun(view)) {
-                    var _ = follower.await(this::leavesTimeToRun, timeLeft).orElseThrow(follower::unanswered);
+                    // Storage is then probably away, so the caller is told what it would be after sending in vain.
+                    if (follower.await(this::leavesTimeToRun, timeLeft).isEmpty()) {
+                        break;
+                    }
                     continue;
                 }
                 neededHeight = view.height() + 1;

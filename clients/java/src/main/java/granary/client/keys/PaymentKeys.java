@@ -108,7 +108,7 @@ public final class PaymentKeys implements AutoCloseable {
      * view, for keys that a transaction ended without using. Whatever it throws is passed on, unless the log then shows
      * that an open key has been used. It may throw after an earlier attempt of this call has been sent.
      *
-     * <p>If the time runs out after something was sent, the keys that are left get {@link KeyAnswer.Unknown}.
+     * <p>If the time runs out after something was sent, or before the epoch is confirmed, the keys that are left get {@link KeyAnswer.Unknown}.
      */
     public List<KeyAnswer> use(
             List<PaymentKey> keys, Supplier<Duration> timeLeft, Function<Attempt, List<Transaction>> sign) {
