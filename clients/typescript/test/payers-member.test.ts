@@ -65,3 +65,27 @@ test("nor is the account's manager, on a ledger that release 0.2 founded", async
   assert.equal(await statusOf(unclaimed, PAYER.publicKey, { genesis, member: 0 }), 'settled');
   assert.equal(await statusOf(unclaimed, PAYER.publicKey, { genesis }), 'unknown');
 });
+
+test('a voucher counts only if its epoch went on until lately (B2546)', async () => {
+  const NOW = NOW_MILLIS + 3_600_000;
+  const oldPayment = {
+    ...receiptReply(receiptOf(unclaimed.key, 'settled', 3)),
+    transaction: toBase64(unclaimed.bytes),
+  };
+  for (const [outcome, bodyHash, proofs] of [
+    ['cancelled', '00'.repeat(32), {}],
+    ['settled', unclaimed.key.bodyHash, oldPayment],
+  ] as const) {
+    const statement = { member: 0, key: 'february', outcome, bodyHash };
+    const signature = toHex(await MEMBER.sign(GENESIS.bytesToSign('keyVoucher', KeyVoucher, statement)));
+    const reply = { ...proofs, outcome, voucher: { member: 0, epoch: 0, signature } };
+    const statusIfEndedAt = async (endMillis: number, timeoutMillis: number) => {
+      const gateway: typeof fetch = async (url) => tipReply(url, endMillis) ?? Response.json(reply);
+      const options = { genesis: GENESIS, gateway: 'http://gateway.test', fetch: gateway, now: () => NOW, member: 0 };
+      return (await new GranaryClient(options).keyOutcome('february', { timeoutMillis })).status;
+    };
+
+    assert.equal(await statusIfEndedAt(NOW, 30_000), outcome);
+    assert.equal(await statusIfEndedAt(NOW - 60_000, 500), 'unknown');
+  }
+});

@@ -304,6 +304,11 @@ export class GranaryClient {
       }
       const isOld =
         answer && 'receipt' in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
+      // A fresh receipt shows by itself that no charter has replaced the key that vouched.
+      if (answer && 'member' in answer && (isOld || !('receipt' in answer))) {
+        await this.#orderersTime.requireRecent(signal);
+        requirePresent(this.genesis.epoch !== epoch);
+      }
       return isOld ? { ...answer, historic: true } : answer;
     };
     return this.#ask({ ...question, believe }, signal);

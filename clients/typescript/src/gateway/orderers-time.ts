@@ -13,8 +13,8 @@ export const MAX_SEAL_AGE_MILLIS = 30_000;
 export const Finalization = struct({ vote: Vote, orderers: Signatures });
 
 /**
- * Keeps the latest time that the first epoch's orderers have finalized. A seal of that epoch has no header, so its
- * executors' keys alone could give it any date, long after they had retired.
+ * Keeps the latest time that the orderers have finalized. A seal of the first epoch has no header, so its executors' keys
+ * alone could give it any date, long after they had retired. A member's voucher has no date at all.
  */
 export class OrderersTime {
   #provenMillis = 0;
@@ -27,9 +27,18 @@ export class OrderersTime {
 
   /** Requires proof that the epoch went on until that time, or until lately. Later epochs' seals have their own. */
   async require(claimedMillis: number, deadline: AbortSignal): Promise<void> {
+    if (this.genesis.epoch.number === 0) await this.#prove(claimedMillis, deadline);
+  }
+
+  /** Requires proof that the newest known epoch went on until lately, and so that its members' keys still count. */
+  requireRecent(deadline: AbortSignal): Promise<void> {
+    return this.#prove(this.now(), deadline);
+  }
+
+  async #prove(claimedMillis: number, deadline: AbortSignal): Promise<void> {
     const { epoch } = this.genesis;
     const neededMillis = Math.min(claimedMillis, this.now() - MAX_SEAL_AGE_MILLIS);
-    if (epoch.number > 0 || this.#provenMillis >= neededMillis) return;
+    if (this.#provenMillis >= neededMillis) return;
     // A later header than is needed serves the next answers too.
     const since = Math.ceil(Math.min(claimedMillis, neededMillis + MAX_SEAL_AGE_MILLIS / 2));
     const { status, reply } = await this.link.exchange({ path: `/v1/tip?since=${since}&wait=5` }, deadline);
@@ -41,7 +50,7 @@ export class OrderersTime {
     }
     const header = decode(BlockHeader, headerBytes);
     const { vote, orderers } = decode(Finalization, votes);
-    requirePresent(epochOfView(vote.view) > 0 || this.genesis.epoch !== epoch);
+    requirePresent(this.genesis.epochAt(epochOfView(vote.view)) !== epoch || this.genesis.epoch !== epoch);
     holds(vote.choice === 'finalize' && vote.block === hashOf('blockHeader', BlockHeader, header), 'not-finalized');
     checkQuorum(epoch.ordering, epoch.bytesToSign('vote', Vote, vote), orderers);
     this.#provenMillis = Math.max(this.#provenMillis, header.timeMillis);

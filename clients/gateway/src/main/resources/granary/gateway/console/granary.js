@@ -4968,9 +4968,16 @@ var OrderersTime = class {
   #provenMillis = 0;
   /** Requires proof that the epoch went on until that time, or until lately. Later epochs' seals have their own. */
   async require(claimedMillis, deadline) {
+    if (this.genesis.epoch.number === 0) await this.#prove(claimedMillis, deadline);
+  }
+  /** Requires proof that the newest known epoch went on until lately, and so that its members' keys still count. */
+  requireRecent(deadline) {
+    return this.#prove(this.now(), deadline);
+  }
+  async #prove(claimedMillis, deadline) {
     const { epoch } = this.genesis;
     const neededMillis = Math.min(claimedMillis, this.now() - MAX_SEAL_AGE_MILLIS);
-    if (epoch.number > 0 || this.#provenMillis >= neededMillis) return;
+    if (this.#provenMillis >= neededMillis) return;
     const since = Math.ceil(Math.min(claimedMillis, neededMillis + MAX_SEAL_AGE_MILLIS / 2));
     const { status, reply } = await this.link.exchange({ path: `/v1/tip?since=${since}&wait=5` }, deadline);
     const [headerBytes, votes] = [proofIn(reply, "header"), proofIn(reply, "finalization")];
@@ -4980,7 +4987,7 @@ var OrderersTime = class {
     }
     const header = decode(BlockHeader, headerBytes);
     const { vote, orderers } = decode(Finalization, votes);
-    requirePresent(epochOfView(vote.view) > 0 || this.genesis.epoch !== epoch);
+    requirePresent(this.genesis.epochAt(epochOfView(vote.view)) !== epoch || this.genesis.epoch !== epoch);
     holds(vote.choice === "finalize" && vote.block === hashOf("blockHeader", BlockHeader, header), "not-finalized");
     checkQuorum(epoch.ordering, epoch.bytesToSign("vote", Vote, vote), orderers);
     this.#provenMillis = Math.max(this.#provenMillis, header.timeMillis);
@@ -5216,6 +5223,10 @@ var GranaryClient = class {
         await this.#orderersTime.require(Math.max(opensMillis, answer.receipt.seal.attestation.timeMillis), signal);
       }
       const isOld = answer && "receipt" in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
+      if (answer && "member" in answer && (isOld || !("receipt" in answer))) {
+        await this.#orderersTime.requireRecent(signal);
+        requirePresent(this.genesis.epoch !== epoch);
+      }
       return isOld ? { ...answer, historic: true } : answer;
     };
     return this.#ask({ ...question, believe }, signal);
