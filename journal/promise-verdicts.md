@@ -1,5 +1,106 @@
 # The promises, checked on real processes
 
+## On `16c4952f`, among liars and wrong clocks
+
+A model that wrote none of the code recorded and judged these runs, on 4/4/4 and four saturated cores, with a checker from outside the project. **It saw no promise broken.**
+
+- **S** is six recorded storms, whose counts are summed. Five had a liar in each layer, kills, pauses, cuts, lost disks, wrong clocks and a failing SoftHSM.
+- **R** is arbitrary transactions in those storms, through the TypeScript client.
+- **B** is 160 single cases, without liars.
+
+Three of its checks failed, and were changed. A gateway whose clock was slow refused two statements as lying in the future, which the assumptions allow. PostgreSQL once never started under a faked clock.
+An audit reached the sealed root and ended with 1, which by the code means that the liar's root differed. That record was deleted before anybody confirmed it.
+
+Aimed tries by two other models on the same commit gave these verdicts, mostly from one run each.
+
+| Verdict | Promises |
+|---|---|
+| Held on full ext4, xfs and btrfs disks, power cuts of the file system, and restored snapshots | P16, P40, P59, P62, P72, P75, P80, Q59, Q66 |
+| Held between gateways and nodes of two releases, under kills | P45, P50, P53, P66, P101, Q79 |
+| Held in the ceremony, and in recoveries during the upgrade from 0.2.0 | P22, P30, P36, P79, P85, P88, P89, P92 |
+| Held against retired orderers' keys, and 5,048 tampered replies to TypeScript | P95, P48 |
+| **Broken** | P18 and P21 (B2570), P48 and P100 (B2546), P94 and Q21 (B2523), P74 and Q67 (B2560), Q74 (B2500) |
+
+The drills of `scripts/nemesis`, with seed 41, passed on the same product, and each of their forgeries was caught.
+
+### Held
+
+| Promises | Evidence |
+|---|---|
+| M1 M2 P1 P2 P87 | S: 68,697 answers of settled are in the final feeds, at their places |
+| M3 P4 | S: 7,472 sealed roots agree; five audits from genesis passed. The sixth reached the sealed root but ended with 1, as told above |
+| M5 P6 P56 Q24 | S: 7,308 gateway reads and 10 commands' reads above their floors, beside a lying executor |
+| M6 P3 P7 Q1 | S: 51,323 checks of one transaction at a place, 31,205 of real-time order, with quorums lost and cores saturated |
+| M8 M13 P10 P14 P17 | S: one liar in each layer at once, with kills, pauses and cuts of any node. No wrong answer, and payments went on |
+| P18 P20 P72 P59 Q46 | S: 6,070 requests ended; all nodes and gateways became ready; no exit unasked; key caches were deleted, damaged, old or a sibling's |
+| P22 P37 | S: 101,994 final answers alike, also after clocks had gone 80 days forward; 1,273 TypeScript repeats. No forged proofs but the liars' |
+| P23 P55 | S: 61,865 ids ran once, with rival bodies. B: a paid id under a new key after its window is `look-up` |
+| P24 P53 | S: 20,334 checks that the refused, expired or cancelled never paid; 1,046 deadlines |
+| P25 P26 P28 P29 Q14 Q16 | R: 5,557 arbitrary transactions with arbitrary signers had the outcome of the checker's own model of docs/ledger.md. S: 1,395 refusals right at their places. Not `register-full` or `not-claimant` |
+| P27 Q18 | S: 124,392 entries chain and are numbered, and money is conserved. R: overflow refused |
+| P32 | S: 7,633 reads true at their heights; fresh at the gateways with a right clock |
+| P34 Q55 P69 | S: 607 statements and 168 camt.053 exact. B: no formula in a CSV |
+| P36 P38 | S: 467 payees' receipts; 59 files verify, and fail when changed. B: ten hostile references come back exactly |
+| P40 P41 Q29 Q30 | S: 69 exits, and 167 of edited runs, on wrong clocks too. B: exit codes of bad files, `verify` and `balance`. Not `audit`'s failures |
+| P42 Q33 Q35 | S: 21,667 rows of reports, 187 counts and 21 cancellations true, with racing and killed `pay`s |
+| P43 Q31 | B: 35 CSV files (Excel in four locales, R, pandas, PowerShell, psql, UTF-16, unquoted commas) were paid as meant or refused whole. S: 167 sound spellings |
+| P49 Q58 | B, S: SoftHSM that fails, signs wrongly or stalls gave 503 or 3, and then paid once; a wrong PIN gives 77; no PIN or token in a log. Not tried: an extractable key, the member's key in the HSM |
+| P50 P51 P81 Q15 | S: 61,857 payments made once through three gateways and two folders; 640 `key-reused` paid nothing |
+| P58 Q40 Q41 Q37 Q39 | B: malformed fields and headers, a quoted key, `wait` in a halt, 40 openings at two gateways. S: no 500 |
+| P60 Q42 Q50 | S: 814 requests beyond a token's accounts or ceiling, by five ways, paid nothing; 439 reads. B: wrong totals leave the MsgId free |
+| P61 Q43 Q44 | S: 325 payments and 298 reads refused, after the token's old file was put back. B: streams end, a name is not reused, `revoke` in a halt, the operator's token replaced |
+| P65 Q48 | S: in 471 views only liars were lying; 3,824 blocks form one chain. B: `/ready` in a halt, a silent node is down; in Chromium, the greatest balance, an escaped reference and a refusal |
+| P66 P67 P68 Q49 Q51 Q52 | S: 27,489 payments of overlapping files, 8,466 AM05, 98 DU01. B: 33 cases of versions, encodings, amounts, agents and IBANs. No IBAN was moved |
+| P77 | S: liars were convicted, and no honest node |
+| P82 | S: 558 unused and 6,567 open, true at their heights. B: 35 awkward names in paths and arguments never cancel another name |
+
+### Held as far as tried
+
+| Promises | Evidence |
+|---|---|
+| M4 P5 P8 M14 | S: a holder withheld, corrupted and signed without storing, dispersers cut void batches, a leader proposed uncertified ones. Every request ended, and the audit rebuilt every block. 1 of 4, not 20 of 60 |
+| M10 P12 | S: no layer believed one liar of another. No whole layer lied |
+| M16 P11 | S: wiped and restored nodes caught up on minutes of history, not on a day |
+| P15 Q59 Q60 | S: emptied and old `data/` folders recovered unaided. **B2210 is open, and was not rerun**; no mark was damaged |
+| P21 P96 | S: a flooding disperser and saturated cores cost only time. No greedy client, no real overload |
+| P30 Q13 Q17 | R, and S: 239 holds. The limits (4,096 expiries, shares of holds, accounts) were not reached |
+| P31 Q2 | S: time never went back; 61,857 ran in their windows. The bound of one second ahead was not checked |
+| P33 P57 | S: 438 pages and 3,382 events equal the feed, beside `false-entries`. The stream's 15 s and 30 s were not timed |
+| P35 Q71 | S: feeds whole after executors were wiped and killed. Single indexers were not asked |
+| P39 Q32 | B: `--hash`, one run, no early `renew`. S: drafts ran once. `YOUR` and foreign origins not tried |
+| Q34 | S: only 29 removed rows belonged to an edit that took effect; none was paid. Most edits lost their race, and said so |
+| P44 Q36 | B: imports killed in two folders at once resumed, and the sum issued is exact; a bad row stops all; a changed row is bad. No refusal midway |
+| P48 Q27 Q28 | R: TypeScript never threw, and never called an honest gateway a liar. No lying gateway, no floor store |
+| P52 Q38 | S: 17,250 statuses, 185 `corrected`, 281 cancelled keys. **B2217 is open, and was not rerun** (it needs a proxy) |
+| P54 | S: bulks of up to 1,500; 28 bad ones sent nothing. None by a route |
+| P62 Q45 | S: 32,557 paid transactions are in the log, through kills. No failed sync |
+| P64 | B: no plain HTTP beyond loopback; foreign hosts and pages refused. TLS itself not run |
+| P70 | S, in two runs: two followers under faults; the table equals the feed. The database did not fail |
+| P76 P78 | S: the audit passes after wiped disks. Deletion not checked |
+| P80 Q69 | S: `inspect` passes sound stopped nodes. No damage |
+| P92 P93 P94 | S: charters of capacity were enacted among liars and faults, and clients followed. No node replaced |
+| Q3 Q9 Q22 Q23 | S: void batches, a censor and post-dated ids held nobody up for good. No timing |
+| Q26 | B: a fast clock is named. At -400 s `transfer` truly says expired, with 1. Whether it names the clock was not checked |
+| Q64 | S: SIGTERM gave 0 or 143. Other codes not provoked |
+
+### Not judged
+
+| Promises | Why |
+|---|---|
+| P47 P95 P100 | No stranger, observer or replaced key connected; no change of members |
+| P45 P46 Q53 Q54 | The load had no routes or nettings |
+| P63 Q47 | No flooding caller or intruder |
+| P71 Q56 Q57 | `complete_until` and `follow`'s errors were not recorded |
+| Q25 | No Java program with `KeyedPayer`; gateways and commands share its key log |
+| M7 M17 P13 P19 P83 | Need the full size or idle processors, and there were four saturated cores |
+| M9 M11 M12 M15 M18 M19 P9 | Properties of the design or of nodes' traffic, which no client's record shows |
+| Q4 Q5 Q6 Q7 Q8 Q10 Q11 Q12 | Inside nodes. A record shows only consequences, and none was seen |
+| Q19 Q20 Q21 | Need crafted bytes or retired keys. |
+| P16 P74 P75 P102 | No power cut, damaged node file, full disk or month of scrubbing |
+| P84 P85 P86 Q73 Q74 | No whole layer lied or was wiped, and no recovery was run |
+| P73 P79 Q61 Q62 Q63 Q65 Q66 Q67 Q68 Q70 Q72 Q75 Q76 Q77 Q78 Q82 | Operators' procedures and reports, which a client does not see |
+| P88 P89 P90 P91 P101 Q79 Q80 Q81 | Need an older release's nodes and data |
+
 ## On `34b7ffae`, through the clients
 
 A model that wrote none of the code recorded and judged these runs on 4/4/4, with checkers from outside the project. A storm had 47 faults and amendments and 19,844 transactions. Five banks made 14,095 payments by 20 routes, and netted four times, through 19 faults.
