@@ -3,6 +3,7 @@ package granary.testbed.sim;
 import granary.client.ClientMachine;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.verify.Verifier;
@@ -26,6 +27,7 @@ public final class SimAdversary {
     private final AttackIntensity intensity;
     private final Set<SimNode> enlisted = new HashSet<>();
     private final Map<MemberId, SimClient<ByzantineInterceptor<ClientMachine>>> clients = new HashMap<>();
+    private final Map<NodeId, SimNode> lastSwitched = new HashMap<>();
     private AdversaryPlan adversaryPlan = AdversaryPlan.NONE;
 
     public SimAdversary(SimWorld world) {
@@ -41,7 +43,7 @@ public final class SimAdversary {
     public void enlist(SimNode node) {
         if (enlisted.add(node)) {
             node.wrap(program -> (identity, host, disk) ->
-                    new ByzantineNode(identity, host, () -> adversaryPlan, intensity, tapped ->
+                    new ByzantineNode(identity, host, () -> planFor(node), intensity, tapped ->
                             (NodeMachine) program.create(identity, tapped, disk)));
             if (node.isUp()) {
                 node.restart();
@@ -87,6 +89,7 @@ public final class SimAdversary {
 
     /** Replaces all the switches of a node. They have an effect only if it is enlisted. */
     public void setSwitches(SimNode node, SortedSet<String> switches) {
+        lastSwitched.put(node.id(), node);
         adversaryPlan = adversaryPlan.with(node.id(), switches);
     }
 
@@ -104,7 +107,15 @@ public final class SimAdversary {
                 .sum();
     }
 
+    /** Switches belong to seats, but an honest leaver must not tell the lies of its successor. */
+    private AdversaryPlan planFor(SimNode node) {
+        return node.isHonest() && !node.equals(lastSwitched.getOrDefault(node.id(), node))
+                ? AdversaryPlan.NONE
+                : adversaryPlan;
+    }
+
     private void turn(SimNode node, String name, boolean on) {
+        lastSwitched.put(node.id(), node);
         turn(node.id(), name, on);
         enlist(node);
     }
