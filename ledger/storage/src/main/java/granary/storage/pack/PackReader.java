@@ -1,12 +1,15 @@
 package granary.storage.pack;
 
 import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
+import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.volume.FileFlaw;
 import granary.storage.store.BatchKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -90,6 +93,19 @@ public final class PackReader implements AutoCloseable {
             proofsStart += stripe.proofsBytes();
         }
         return List.of();
+    }
+
+    /** Returns whatever is sound of the pack where the stripe's pieces belong, by the blocks' layout alone. Nothing is checked. */
+    Map<BatchHeader, Bytes> unprovenIn(PackHead head, Stripe stripe) {
+        open(head.volume());
+        long shardEnd = 0;
+        for (PackHead.StripeEntry entry : head.stripes()) {
+            shardEnd += entry.shardBytes();
+            if (pack != null && entry.firstHeight() == stripe.first().height()) {
+                return StripeFiles.unproven(pack, shardEnd, stripe, packs.code);
+            }
+        }
+        return Map.of();
     }
 
     /** Returns null unless one of the volume's files has a sound head. */

@@ -2,14 +2,20 @@ package granary.storage.pack;
 
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.codec.Bytes;
 import granary.storage.store.StoredPiece;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Obtains from other nodes what this node should have of ordered batches. */
 public interface PieceSource {
-    /** A timely batch, by its place in a final block whose certificate has not been verified. */
-    record Wanted(Block block, int place) {
+    /**
+     * A timely batch, by its place in a final block whose certificate has not been verified.
+     *
+     * @param unproven what an old pack has where this node's piece belongs. It has no path, and may be zeros or false
+     */
+    record Wanted(Block block, int place, @Nullable Bytes unproven) {
         public SignedHeader signedHeader() {
             return block.certificate().batches().get(place);
         }

@@ -15,7 +15,9 @@ import granary.storage.store.BatchKey;
 import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -118,6 +120,20 @@ record StripeFiles(
                     return holding(new LayoutReader(in.raw(entry.length())), code, seat);
                 })
                 .toList();
+    }
+
+    /** Reads the pieces' places in a shard that ends at this offset, without the proofs. Damaged ones are left out. */
+    static Map<BatchHeader, Bytes> unproven(ImmutableFiles.Reader pack, long shardEnd, Stripe stripe, BatchCode code) {
+        var pieces = new HashMap<BatchHeader, Bytes>();
+        long offset = shardEnd;
+        for (BatchHeader header : stripe.batches().reversed()) {
+            offset -= code.pieceLength(header);
+            byte[] data = pack.read(offset, code.pieceLength(header));
+            if (data != null) {
+                pieces.put(header, Bytes.wrap(data));
+            }
+        }
+        return pieces;
     }
 
     /** Whether a search of the index finds the batch. */

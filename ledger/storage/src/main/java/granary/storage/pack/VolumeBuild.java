@@ -3,6 +3,7 @@ package granary.storage.pack;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
+import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -17,6 +18,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ final class VolumeBuild {
             BlockDescent blocks,
             PieceSource peers,
             PackingPace pace) {}
+
+    /** What this node has of each of a stripe's batches, and what its old pack has in their places if any is lacking. */
+    private record Own(List<StoredPiece> holdings, Map<BatchHeader, Bytes> unproven) {}
 
     private static final class OpenStripe {
         final Stripe stripe;
@@ -160,7 +165,7 @@ final class VolumeBuild {
     }
 
     /** Runs as a task. */
-    private List<StoredPiece> ownHoldings(Stripe stripe) {
+    private Own ownHoldings(Stripe stripe) {
         try (PackReader reader = parts.packs().reader()) {
             PackHead old = reader.head(volume);
             var holdings = new ArrayList<StoredPiece>();
@@ -175,29 +180,33 @@ final class VolumeBuild {
                                 : UnreadableDataException.decodeStored(stored, StoredPiece::read)
                                         .pieces()));
             }
-            return holdings;
+            boolean lacksAny =
+                    holdings.stream().anyMatch(holding -> holding.pieces().isEmpty());
+            return new Own(holdings, old != null && lacksAny ? reader.unprovenIn(old, stripe) : Map.of());
         }
     }
 
     /** Nobody promised to keep a batch that was ordered outside its lifetime, so that is not asked for. */
-    private void obtainRest(Stripe stripe, List<StoredPiece> own, Consumer<List<StoredPiece>> done) {
+    private void obtainRest(Stripe stripe, Own own, Consumer<List<StoredPiece>> done) {
         var wanted = new LinkedHashMap<Integer, PieceSource.Wanted>();
         int number = 0;
         for (Block block : stripe.blocks()) {
             for (int place = 0; place < block.certificate().batches().size(); place++, number++) {
-                StoredPiece holding = own.get(number);
+                StoredPiece holding = own.holdings().get(number);
                 if (holding.pieces().isEmpty()
                         && holding.header().mayBeOrderedAt(block.header().timeMillis())) {
-                    wanted.put(number, new PieceSource.Wanted(block, place));
+                    wanted.put(
+                            number,
+                            new PieceSource.Wanted(block, place, own.unproven().get(holding.header())));
                 }
             }
         }
         if (wanted.isEmpty()) {
-            done.accept(own);
+            done.accept(own.holdings());
             return;
         }
         parts.peers().obtain(List.copyOf(wanted.values()), obtained -> {
-            var all = new ArrayList<>(own);
+            var all = new ArrayList<>(own.holdings());
             Iterator<StoredPiece> each = obtained.iterator();
             wanted.keySet().forEach(at -> all.set(at, each.next()));
             done.accept(all);

@@ -4,7 +4,6 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
-import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
@@ -227,15 +226,16 @@ public final class VolumeRepairer implements PieceSource {
                 then.run();
             }
             while (!unasked.isEmpty()) {
-                var run = new ArrayList<SignedHeader>();
+                var run = new ArrayList<Wanted>();
                 int answerBytes = 0;
                 int batchBytes = 0;
                 while (!unasked.isEmpty()
                         && answerBytes < ANSWER_BYTES
                         && run.size() < StorageMessage.StripeRequest.MAX_BATCHES) {
-                    run.add(unasked.remove().signedHeader());
-                    answerBytes += PATH_BYTES + code.pieceLength(run.getLast().header());
-                    batchBytes += Math.max(run.getLast().header().length(), code.piecesNeeded() * PATH_BYTES);
+                    run.add(unasked.remove());
+                    BatchHeader header = run.getLast().signedHeader().header();
+                    answerBytes += PATH_BYTES + code.pieceLength(header);
+                    batchBytes += Math.max(header.length(), code.piecesNeeded() * PATH_BYTES);
                 }
                 open++;
                 whenAffordable(
