@@ -75,7 +75,7 @@ class OvertakenPlanIT {
         return plan;
     }
 
-    private static void signByAll(Terminal granary, Path file) {
+    static void signByAll(Terminal granary, Path file) {
         try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
             RecoveryDraft draft = RecoveryDraft.read(file, network.genesis());
             network.keys()

@@ -29,7 +29,7 @@ public record LocalRecovery(boolean mayForce) {
             steps.progress()
                     .accept("The ledger goes on from block %,d%s."
                             .formatted(plan.adoption().block().height() - 1, plan.isForced() ? ", by force" : ""));
-            Optional<String> refusal = steps.enact(signed(network, stop.with(plan)));
+            Optional<String> refusal = steps.enact(signed(network, stop.with(plan)), Set.of());
             if (refusal.isPresent()) {
                 throw new TimeoutException(refusal.get());
             }

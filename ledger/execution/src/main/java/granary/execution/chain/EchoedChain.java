@@ -80,6 +80,9 @@ public final class EchoedChain {
     /** The highest block that is known to be confirmed, until the log has been compared with it. */
     private @Nullable BlockHeader confirmedElsewhere;
 
+    /** The highest block that has been there. The log may lack it, as when it began at a checkpoint. */
+    private BlockHeader highestNoted;
+
     /** Whether a final block has been seen that continues another branch than the log's. */
     private boolean outgrown;
 
@@ -107,6 +110,7 @@ public final class EchoedChain {
         Epoch epoch = identity.epoch();
         executors = epoch.execution();
         opening = identity.verifier().opening();
+        highestNoted = opening;
         List<NodeId> peers = identity.others(Layer.EXECUTION);
         delayMillis = epoch.timing().delayMillis();
         log = new BlockLog(epoch, host, disk, checkpoint, this::onSynced);
@@ -118,7 +122,7 @@ public final class EchoedChain {
         backfill = new LogBackfill(identity, host, disk, log);
         tipFinalization = new TipFinalization(identity, host, log);
         forks = new ForkDetector(identity.verifier(), host, evidenceStore, log);
-        recovery = new RecoveryRounds(identity, host, disk, log, this::highestConfirmed);
+        recovery = new RecoveryRounds(identity, host, disk, log, this::highestConfirmed, () -> highestNoted);
         echoes = new EchoSender(identity, host, log, recovery);
         server = new LogServer(lasting, disk, log, recovery);
         status = new LogStatus(host, executors.liveQuorum(), log, tally, timeCheck, forks, recovery);
@@ -386,6 +390,9 @@ public final class EchoedChain {
     private void noteConfirmed(BlockHeader block) {
         if (confirmedElsewhere == null || block.height() > confirmedElsewhere.height()) {
             confirmedElsewhere = block;
+        }
+        if (block.height() > highestNoted.height() || highestNoted.epoch() < opening.epoch()) {
+            highestNoted = block;
         }
     }
 

@@ -22,6 +22,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,7 @@ public final class RecoveryRounds {
     private final Host host;
     private final BlockLog log;
     private final LongSupplier confirmedHeight;
+    private final Supplier<BlockHeader> highestNoted;
     /** The peers that have passed a stop on, which they do only once they have synced it. */
     private final Set<NodeId> stoppedPeers = new HashSet<>();
 
@@ -39,12 +42,22 @@ public final class RecoveryRounds {
     private @Nullable RecoveryPromise promise;
     private @Nullable RecoveryPromise synced;
 
-    /** The supplier gives the height of the highest block that the node knows to be confirmed, in its log or not. */
-    RecoveryRounds(NodeIdentity identity, Host host, Disk disk, BlockLog log, LongSupplier confirmedHeight) {
+    /**
+     * @param confirmedHeight gives the height of the highest block that the node knows to be confirmed, in its log or not
+     * @param highestNoted gives the highest confirmed header that the node has learnt other than from its log
+     */
+    RecoveryRounds(
+            NodeIdentity identity,
+            Host host,
+            Disk disk,
+            BlockLog log,
+            LongSupplier confirmedHeight,
+            Supplier<BlockHeader> highestNoted) {
         this.identity = identity;
         this.host = host;
         this.log = log;
         this.confirmedHeight = confirmedHeight;
+        this.highestNoted = highestNoted;
         promise = RecoveryPromise.storedOn(disk)
                 .filter(stored -> stored.epoch() == identity.epoch().number())
                 .orElse(null);
@@ -165,18 +178,16 @@ public final class RecoveryRounds {
         boolean endsInVain = opensNothing(state.tip());
         long highest = state.tip().height() - (endsInVain ? 1 : 0);
         long lowest = endsInVain ? Math.min(highest, confirmedHeight.getAsLong()) : confirmedHeight.getAsLong();
-        if (lowest > highest) {
+        long height = Math.max(lowest, Math.min(askedHeight, highest));
+        Block block = height > highest ? null : log.stored().block(height);
+        BlockHeader base = block == null ? confirmedHeader(height, state.tip()) : block.header();
+        if (base == null) {
             return;
         }
-        long height = Math.clamp(askedHeight, lowest, highest);
-        Block block = log.stored().block(height);
-        if (block == null && height > 0) {
-            return;
-        }
-        BlockHeader base = block == null ? BlockHeader.first(identity.epoch()) : block.header();
         // A tip below the echoed one has left that for a confirmed block, and so the echoed one never can be.
         // Until n − f have stopped, this node could lose its disk, become intact again, and help to confirm more.
         boolean whole = state.standing() == LogState.Standing.INTACT
+                && (block != null || height == 0)
                 && height >= Math.min(kept.echoedHeight(), highest)
                 && stoppedPeers.size() + 1 >= identity.epoch().execution().liveQuorum();
         Adoption adopted = kept.adopted();
@@ -202,6 +213,14 @@ public final class RecoveryRounds {
                                                 adopted.block().digest())),
                                         adopted.block(),
                                         adopted.members()));
+    }
+
+    /** A confirmed block is reported even if the log lacks it, since a forced plan would give it up if this node were silent. */
+    private @Nullable BlockHeader confirmedHeader(long height, BlockHeader tip) {
+        return Stream.of(BlockHeader.first(identity.epoch()), highestNoted.get(), tip)
+                .filter(header -> header.height() == height && height <= confirmedHeight.getAsLong())
+                .findFirst()
+                .orElse(null);
     }
 
     /** Faulty orderers can finalize an opening block that members never agreed to. It can have no handover, and no child. */

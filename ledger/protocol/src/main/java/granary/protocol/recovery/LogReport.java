@@ -10,6 +10,7 @@ import granary.protocol.genesis.Signed;
 
 /**
  * A stopped executor's word that a block is in its synced log, has passed its time check, and extends all that it knows to be confirmed.
+ * A report that is not whole may instead name its highest confirmed block, which its log lacks.
  *
  * @param opening with the round, names the stop that it answers
  * @param whole whether the log is intact, the base also extends all that the executor has echoed, and n − f executors have stopped

@@ -54,7 +54,7 @@ final class NodeFenceCommand extends BaseCommand implements Callable<Integer> {
     public Integer call() {
         if (node.layer() != Layer.ORDERING) {
             throw new SetupException(
-                    "only orderers are fenced. For a restored executor, delete the files in its mark/ folder. A storage node needs nothing");
+                    "only orderers are fenced. For a restored executor, make its mark, such as mark/execution-0, an empty file. A storage node needs nothing");
         }
         StoppedNode stopped = locate();
         Epoch network = stopped.epoch();

@@ -212,6 +212,14 @@ public final class RecoveryCommand extends BaseCommand {
                 description = "How long to wait for the nodes (default: 120).")
         double timeoutSeconds = 120;
 
+        @Option(
+                names = "--without",
+                paramLabel = "execution:INDEX",
+                split = ",",
+                description =
+                        "Ignore what these executors say is confirmed, because the members' receipts show that they lie.")
+        List<String> without = new ArrayList<>();
+
         @Mixin
         DirectoryOptions directory;
 
@@ -230,6 +238,9 @@ public final class RecoveryCommand extends BaseCommand {
                             flaw.orElse("it lacks signatures. Still to sign: " + String.join(", ", draft.unsigned())));
                 }
                 check(draft);
+                if (!draft.epoch().execution().nodes().containsAll(ignored())) {
+                    throw new SetupException("--without takes only executors of this epoch");
+                }
                 try {
                     return take(
                             draft,
@@ -246,6 +257,10 @@ public final class RecoveryCommand extends BaseCommand {
                 common.print(Map.of("error", why), "This step is not done: " + why + ". It is safe to repeat.");
                 return ExitCode.UNKNOWN;
             }
+        }
+
+        Set<NodeId> ignored() {
+            return without.stream().map(NodeId::parse).collect(Collectors.toSet());
         }
 
         /** Throws for a mistake. Only one that is found here can say that nothing was sent. */
@@ -273,26 +288,12 @@ public final class RecoveryCommand extends BaseCommand {
                         "If the executors' logs are split or lost, plan to go on from a block that keeps all that any of them says is confirmed.")
         boolean force;
 
-        @Option(
-                names = "--without",
-                paramLabel = "execution:INDEX",
-                split = ",",
-                description = "Do not ask these executors, because the members' receipts show that they lie.")
-        List<String> without = new ArrayList<>();
-
-        private Set<NodeId> ignored() {
-            return without.stream().map(NodeId::parse).collect(Collectors.toSet());
-        }
-
         @Override
         void check(RecoveryDraft draft) {
             if (draft.plan() != null) {
                 throw new SetupException("that is a plan already. Give it to: granary recovery enact");
             }
             requireNew(out);
-            if (!draft.epoch().execution().nodes().containsAll(ignored())) {
-                throw new SetupException("--without takes only executors of this epoch");
-            }
         }
 
         @Override
@@ -320,7 +321,7 @@ public final class RecoveryCommand extends BaseCommand {
 
         @Override
         int take(RecoveryDraft draft, LedgerAccess ledger, RecoverySteps steps) throws TimeoutException {
-            Optional<String> refusal = steps.enact(draft);
+            Optional<String> refusal = steps.enact(draft, ignored());
             if (refusal.isPresent()) {
                 common.print(Map.of("error", refusal.get()), "No new epoch has begun: " + refusal.get() + ".");
                 return ExitCode.REFUSED;

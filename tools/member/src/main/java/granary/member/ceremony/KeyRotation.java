@@ -80,13 +80,13 @@ public record KeyRotation(MemberFolder folder) {
     /** The old key may be the only other source of the secret, so it goes only once the stored secret has been checked. */
     private void replaceKey(Directory newest, int member) {
         var _ = PaymentSecret.read(folder.dir().resolve(PaymentSecret.FILE), newest.epoch(), member);
+        DirectoryFile.write(DirectoryFile.beside(folder.genesisFile()), newest);
         try {
             Files.move(nextKeyFile(), folder.dir().resolve(MemberFolder.MEMBER_KEY), StandardCopyOption.ATOMIC_MOVE);
             Folders.sync(folder.dir());
         } catch (IOException e) {
             throw new SetupException("cannot replace the key in " + folder.dir() + ": " + e, e);
         }
-        DirectoryFile.write(DirectoryFile.beside(folder.genesisFile()), newest);
     }
 
     private Path nextKeyFile() {

@@ -1,5 +1,6 @@
 package granary.member.charter;
 
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.membership.RecoveryPlanner;
@@ -7,9 +8,11 @@ import granary.protocol.recovery.RecoveryPlan;
 import granary.runtime.OperatorClient;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +42,7 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                     Instant.now().isAfter(patienceEnds) || Instant.now().isAfter(deadline);
             Optional<RecoveryPlan> plan = hasWaited ? planner.plan(mayForce) : Optional.empty();
             if (plan.isPresent()) {
+                objectionTo(draft, plan.get(), ignored).ifPresent(this::warn);
                 return plan;
             }
             String lack = planner.lack()
@@ -57,9 +61,17 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
         return Optional.empty();
     }
 
-    /** Gives the executors the signed plan, and waits for the next epoch. Returns their refusal, if it can never begin by that plan. */
-    public Optional<String> enact(RecoveryDraft draft) throws TimeoutException {
+    /** Gives the executors the signed plan, and waits for the next epoch. Returns their refusal, if it can never begin by that plan.
+     * A forced plan is given to nobody while an executor that is not ignored objects. */
+    public Optional<String> enact(RecoveryDraft draft, Set<NodeId> ignored) throws TimeoutException {
         RecoveryPlan plan = Objects.requireNonNull(draft.plan());
+        Optional<String> objection = hasEnded(draft) ? Optional.empty() : objectionTo(draft, plan, ignored);
+        if (objection.isPresent() && plan.isForced() && !hasEnded(draft)) {
+            return objection.map(
+                    why -> why
+                            + ". Draft a new stop. Only if your receipts show a lie, or the loss cannot be avoided, give 'recovery enact' --without");
+        }
+        objection.ifPresent(this::warn);
         Committee executors = draft.epoch().execution();
         var answers = new PlanAnswers(executors.faults(), plan.adoption().round());
         while (!hasEnded(draft)) {
@@ -77,8 +89,35 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                 pauseOrGiveUp(answers.lack(executors.liveQuorum()));
             }
         }
-        answers.refusal().ifPresent(why -> progress.accept("WARNING: " + why + ". Compare your own receipts."));
+        answers.refusal().ifPresent(this::warn);
         return Optional.empty();
+    }
+
+    /** Asks each executor for its highest confirmed block, and names those that the plan gives up. Warns of a forced plan's silent ones. */
+    private Optional<String> objectionTo(RecoveryDraft draft, RecoveryPlan plan, Set<NodeId> ignored) {
+        List<NodeId> asked = draft.epoch().execution().seated().stream()
+                .filter(node -> !ignored.contains(node))
+                .toList();
+        var confirmed = new TreeMap<NodeId, BlockHeader>();
+        awaitAll(asked.stream()
+                .map(node -> operator.report(node, draft.stop(), 0, ANSWER_TIME)
+                        .thenApply(answer -> () ->
+                                confirmed.put(node, answer.report().statement().base()))));
+        List<NodeId> silent =
+                asked.stream().filter(node -> !confirmed.containsKey(node)).toList();
+        if (plan.isForced() && !silent.isEmpty()) {
+            warn(silent + " gave no report, so this plan may give up transfers that only they know to be saved");
+        }
+        return confirmed.entrySet().stream()
+                .filter(said -> plan.adoption()
+                        .givesUp(said.getValue().height(), said.getValue().digest()))
+                .map(said -> "block %d of %s".formatted(said.getValue().height(), said.getKey()))
+                .reduce((some, more) -> some + ", " + more)
+                .map("the plan gives up what an executor says is confirmed: "::concat);
+    }
+
+    private void warn(String why) {
+        progress.accept("WARNING: " + why + ". Compare your own receipts.");
     }
 
     private void poll(RecoveryDraft draft, RecoveryPlanner planner, Set<NodeId> ignored) {

@@ -3,6 +3,7 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
+import granary.execution.chain.LogTable;
 import granary.member.charter.AmendmentDraft;
 import granary.member.charter.RecoveryDraft;
 import granary.ordering.chain.OrderingTable;
@@ -16,6 +17,8 @@ import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.MembershipMessage.Notice;
 import granary.protocol.message.OperatorMessage.StopRequest;
+import granary.protocol.port.DiskHeader;
+import granary.protocol.port.Writes;
 import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.recovery.Stop;
@@ -31,6 +34,7 @@ import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
+import granary.testkit.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -292,6 +296,43 @@ class RecoveryTest {
         assertGoesOn();
     }
 
+    /** B2500. */
+    @Test
+    void aForcedPlanKeepsTheCheckpointOfAnExecutorThatLacksItsBlock() {
+        NodeId upgraded = upgradeWithoutTheChain(1).getFirst();
+        var recovery = new SimRecovery(world, 1);
+
+        assertThat(recovery.gather(true)).isEmpty();
+        assertThat(recovery.planner().claims()).contains("[" + upgraded + "]: block ");
+    }
+
+    /** B2500. */
+    @Test
+    void aPlanCanBeForcedOnACheckpointThatEnoughExecutorsShare() {
+        upgradeWithoutTheChain(4);
+        ledger.execution().forEach(SimNode::crash);
+        SimDisk.Copy shared = ledger.execution().getFirst().disk().copy();
+        for (SimNode executor : ledger.execution()) {
+            executor.replaceDisk(shared);
+            executor.disk().tamper(DiskHeader.of(world.epoch(), executor.id()));
+        }
+        ledger.start();
+        var recovery = new SimRecovery(world, 1);
+
+        assertThat(recovery.gather(false)).isEmpty();
+        assertThat(recovery.carryOut(true).height()).isGreaterThan(savedHeight);
+        ledger.save(ledger.transfer(2, 1, 7));
+        assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
+    }
+
+    @Test
+    @KnownBug(value = "B2501", failsWith = "no recovery is possible")
+    void aPlanCanBeForcedOnTheHighestCheckpointThoughNobodyHasTheChain() {
+        upgradeWithoutTheChain(1);
+
+        assertThat(new SimRecovery(world, 1).carryOut(true).height()).isGreaterThan(savedHeight);
+    }
+
     @Test
     void lostLogsCountOnlyByForceAndTakeTheChainFromTheirPeers() {
         wipeOrdering();
@@ -444,6 +485,27 @@ class RecoveryTest {
                         && notice.echo() != null
                         && notice.epoch() == 0
                         && notice.echo().statement().round() == round);
+    }
+
+    /** Leaves that many executors a checkpoint and no log, as 0.2.0 did, and wipes the others and the orderers. */
+    private List<NodeId> upgradeWithoutTheChain(int count) {
+        SimNode first = ledger.execution().getFirst();
+        world.runFor(10_000);
+        long earlier = first.monitor().metric("checkpoint_height");
+        world.runUntil(() -> first.monitor().metric("checkpoint_height") > earlier);
+        ledger.ordering().forEach(SimNode::crash);
+        world.runFor(2000);
+        ledger.execution().forEach(SimNode::crash);
+        for (SimNode upgraded : ledger.execution().subList(0, count)) {
+            upgraded.disk()
+                    .tamper(new Writes()
+                            .deleteRange(LogTable.STAMPS.key(), LogTable.FINALIZATIONS.key(Long.MAX_VALUE)));
+            upgraded.voteMark().replace(null);
+        }
+        ledger.execution().subList(count, executors.size()).forEach(SimNode::wipe);
+        wipeOrdering();
+        ledger.start();
+        return executors.subList(0, count);
     }
 
     private void wipeOrdering() {

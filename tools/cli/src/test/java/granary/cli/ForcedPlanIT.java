@@ -1,0 +1,67 @@
+package granary.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import granary.cli.terminal.ExitCode;
+import granary.localnet.LocalNetwork;
+import granary.protocol.genesis.NodeId;
+import granary.runtime.disk.Folders;
+import granary.testkit.Slow;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A forced plan is checked against the executors before any of them gets it. */
+@Slow
+@Timeout(900)
+class ForcedPlanIT {
+    /** B2500. */
+    @Test
+    void aForcedPlanIsNotEnactedAgainstAnExecutorThatHasComeBackWithMore(@TempDir Path dir) throws Exception {
+        try (var ledger = new OldLedger(dir)) {
+            Terminal granary = ledger.granary;
+            ledger.up();
+            Path stop = granary.dir().resolve("stop.json");
+            Path plan = granary.dir().resolve("plan.json");
+            granary.offline("recovery draft --out %s", stop).done();
+            OvertakenPlanIT.signByAll(granary, stop);
+            NodeId intact = NodeId.execution(3);
+            try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
+                network.killAll();
+                List<NodeId> others = network.nodes().stream()
+                        .filter(node -> !node.equals(intact))
+                        .toList();
+                for (NodeId node : others) {
+                    Folders.delete(network.dataDir(node));
+                    Files.createDirectory(network.dataDir(node));
+                }
+                startAndAwaitAnswers(network, others);
+
+                Terminal.Ended planned = granary.offline("recovery stop %s --force --out %s", stop, plan);
+                planned.done();
+                OvertakenPlanIT.signByAll(granary, plan);
+                startAndAwaitAnswers(network, List.of(intact));
+
+                assertThat(granary.offline("recovery enact %s", plan)
+                                .json(ExitCode.REFUSED)
+                                .get("error")
+                                .asString())
+                        .contains("execution:3", "--without");
+                assertThat(planned.err()).contains("WARNING: [execution:3] gave no report");
+                granary.offline("recovery enact %s --without execution:3", plan).done();
+            }
+        }
+    }
+
+    private static void startAndAwaitAnswers(LocalNetwork network, List<NodeId> nodes) {
+        network.start(nodes, network.nodeProgram());
+        while (network.status(nodes, Duration.ofSeconds(2)).stream()
+                .anyMatch(report -> report.version().isEmpty())) {
+            var _ = network.awaitReady(nodes, Duration.ofMillis(200));
+        }
+    }
+}
