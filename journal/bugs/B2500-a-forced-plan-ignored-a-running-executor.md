@@ -23,7 +23,7 @@ An executor reports its highest confirmed block by the header, even if its log l
 
 ## Cost
 
-Each step waits up to 2 s more for a silent executor. Whoever gave `stop` `--without` must give it to `enact` too. An executor of an earlier release stays silent, and is named.
+Each step waits up to 2 s more for a silent executor, or 10 s if the plan is forced. Whoever gave `stop` `--without` must give it to `enact` too. An executor of an earlier release stays silent, and is named.
 
 The plan is now refused, but no plan keeps that checkpoint without the chain: see [B2501](B2501-no-recovery-without-the-chain.md).
 What every executor has forgotten is still lost by force. An executor of 0.2.0 forgets all above its checkpoint, even at a clean stop.

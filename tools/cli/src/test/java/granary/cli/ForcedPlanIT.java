@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A forced plan is checked against the executors before any of them gets it. */
-@Slow
+@Slow(seconds = 90)
 @Timeout(900)
 class ForcedPlanIT {
     /** B2500. */
@@ -26,7 +26,7 @@ class ForcedPlanIT {
             Terminal granary = ledger.granary;
             ledger.up();
             Path stop = granary.dir().resolve("stop.json");
-            Path plan = granary.dir().resolve("plan.json");
+            Path plan = granary.dir().resolve("forced-plan.json");
             granary.offline("recovery draft --out %s", stop).done();
             OvertakenPlanIT.signByAll(granary, stop);
             NodeId intact = NodeId.execution(3);

@@ -98,9 +98,10 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
         List<NodeId> asked = draft.epoch().execution().seated().stream()
                 .filter(node -> !ignored.contains(node))
                 .toList();
+        Duration time = plan.isForced() ? PATIENCE : ANSWER_TIME;
         var confirmed = new TreeMap<NodeId, BlockHeader>();
         awaitAll(asked.stream()
-                .map(node -> operator.report(node, draft.stop(), 0, ANSWER_TIME)
+                .map(node -> operator.report(node, draft.stop(), 0, time)
                         .thenApply(answer -> () ->
                                 confirmed.put(node, answer.report().statement().base()))));
         List<NodeId> silent =
