@@ -89,6 +89,17 @@ A shortened trial after that fix, which filled neither the register nor the wind
 Its paused executor stopped cleanly, as on a signal, in the second in which the shell that had started the trial ended. The signal's sender was not found.
 **The standard window has still not been filled on a running network.**
 
+## With seven executors
+
+**On `16c4952f` the trial failed,** with 13,787 of 32,800 payments unanswered. It paused one of four executors while another lied, and since the echo, saving needs three. So it could not have passed on 0.3.0 either.
+After the run without finality the gateway also gave no 200 to any of its 100 payments, within seconds. In a halt it refuses tokens at once, as its page says, and the trial's caller never repeated a request.
+
+The trial now has seven executors, and that caller repeats within the same minute. [A second reader](replaced-tests.md#the-trial-of-all-bounds) checked the change.
+
+**On `0f538e37` it then passed,** for 350 s at a capacity of 20,000, on 24 cores at a load near 80. The register was full, and the window had 6,171,010 ids of 6,182,944.
+All 36,080 payments during the attacks were answered, within 2.5 s by the Java client and 7.5 s through the gateway. Reads took up to 15.6 s. After 1,108 views without finality, all 1,100 payments were answered within 17 s.
+Executors had at most 2,748 MiB live, storage nodes 54, orderers 58 and the gateway 98. The paused executor ran the blocks, and took no snapshot.
+
 ## What was wrong
 
 **A disperser kept refused transactions.** A submission's bytes stop counting against its member once they are checked, but one valid

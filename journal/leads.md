@@ -52,6 +52,14 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | A proxy that drops `Retry-After`, and TypeScript's trust and floor | B2379 to B2381 |
 | Founders' names that differ only in case | B2004 |
 | A wrong PIN for each spelling, and `corrected` for a half-paid bulk | B2253, B2032 |
+| A wrong history after a snapshot, and a halt by retired keys | B2520, B2521 |
+| The client's count of watches | B2522 |
+| A claim that was signed under retired keys' answers | B2540 |
+| A feed's readers after a forced recovery | B2541 |
+| `folderFloor` and an earlier release's floor | B2542 |
+| A bare 500 for `ibans.csv`, a replaced key that only times out, and a draft's date | B2543 to B2545 |
+| `rekey --finish` on a full disk, and the advice of `node fence` | B2502, B2503 |
+| A comma before the amount, and a silent stream | B2571, B2572 |
 
 ## No bug
 
@@ -88,25 +96,34 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | An absent route's owner stops a CSV run, and a file's payments by other owners' routes | It costs only time: nothing is ended, and a repeat pays once | Reading |
 | A route token's ceiling counts payments that are grouped in one request | That is P60's limit. They stay `PDNG`, with the reason | `InterbankIT` |
 | Nothing erases a retired node's key | The node holds only one of its copies: see B2370 | Reading |
+| A reader resumes with a bare cursor after a forced recovery | Its request is the same whether or not its entries were given up, so it must compare its last one: see B2541 | Reading |
+| `follow` compares only its last row | A recovery gives up only a tail. A forged earlier row is P95's limit | Reading |
+| f + 1 executors give a true block a false height in the first epoch | No promise covers that many liars, who can halt the ledger anyway. Holders delete nothing, but may say that they are not `ready` | Reading |
+| Orderers and storage nodes sign *ready* whatever their heaps | The runbook has them restarted, and a start sizes the heap by the pending charter too. No flood was run against one that was not restarted | Reading, and one real start |
+| The launcher refuses a winner's newcomer while a rival is pending | It started, took its seat and voted | Two real runs |
+| An executor that is upgraded before its first checkpoint says that its disk was lost | It has kept nothing, and cannot be told from a wiped one | Reading |
 
-## Not yet settled
+## The seeds
 
-- The seeds 100001 to 113250 were run. Ten of the first 6,750 failed on `34b7ffae`, all for B2410. Three of the other 6,500 failed on `14182b5a`: for B2443, for B2444, and 110003.
-  In that one the tests' own equivocator threw in `Forgery.reordered`, apparently for a block that names a batch twice. It is not fixed, though the seed no longer shows it. Half an hour of `scripts/fuzz machines` on the former found nothing in 11 million inputs.
-- TypeScript's `folderFloor` lets a handover lower an old release's floor, if a new one has the same height.
-- 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine.
+The seeds 100001 to 120000 were each run once, on three commits. Fourteen failed, and their causes are fixed. They were not all run again on later code.
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| The first 6,750 | `34b7ffae` | Ten, all for B2410 |
+| The next 6,500 | `14182b5a` | B2443, B2444, and 110003, in which the tests' own equivocator could not reorder a block that has a batch twice |
+| The last 6,750 | `16c4952f` | 118163, in which an honest leaver obeyed the switches of its lying successor, and was rightly blamed. It passes there with the simulator's fix alone |
+
+Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 million inputs.
+
+## Not settled
+
+- 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine. Both later runs that passed answered them all.
 - Payments once took 113 s to resume after all of storage had lied. The same lie cost 3 s on `34b7ffae`, and 3 s on `f64c491a`, which recorded it. Each was one run.
 - [The executor that once signed other roots](attempts-on-epochs.md) fits B1021 only if it was slow or its checkpoint late, and neither was recorded. Reading found no other way to diverge, but left out undo.
+- An audit among liars once ended with 1, and [its record is gone](promise-verdicts.md#on-16c4952f-among-liars-and-wrong-clocks).
 - `TransfersBesideStateSyncTest` and `ChaosRunTest` give one result for one commit, but an unrelated change of schedule can fail them. The first once took 40.2 MB.
 - Nemesis verifies no short receipt, and chaos runs mix no versions.
-- `WatchCounter.MAX_UNANSWERED` does not grow with the capacity. Above 280,000 a second, copies that were asked for may slow a link.
-- Orderers and storage nodes sign *ready* whatever their heaps.
-- Whether the real launcher restarts a winner's newcomer while a rival charter is pending.
-- An executor whose history is really wrong may take a snapshot after a late restart, and then say `ready`: see B2471.
 - An edit races a running `pay` of a large file, and may lose. It then says so.
-- The commands date a draft by their own clock.
-- A feed's cursor names no chain. After a forced recovery that lost blocks, a stream or a feed's reader may skip the entries that take their numbers. `follow` compares only its last row.
-- A claim that was signed while retired keys fooled a gateway may still run after the handover, and pay twice.
-- The keys of n − f retired executors may halt an executor that lacks the handover, for good.
-- In the first epoch, f + 1 executors' keys can give a true block a false height. By reading, that raises a false alarm of a fork at holders, and deletes nothing.
-- A Java client whose key was replaced only times out, and `obstacle()` stays empty.
+- Once, 5 s into an epoch, `status` had no address for a newcomer that voted. Once, on starved cores, it called a running ledger stopped.
+- Six nodes were once still running after a script had ended. Nobody found out whether `down` had missed them.
+- After forgeries with retired orderers' keys, the notice of a fork often lingers. By reading, `ForkDetector` may raise a false one after the handover.

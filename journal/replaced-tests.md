@@ -1433,3 +1433,14 @@ A model that wrote none of these changes read them.
 | `SealedDeletionTest.aSealAtTheMomentOfTheExpiryDeletesNothing` has a postdated case (B2441) | Stricter. Its first case is the old test |
 | The `ibans.csv` of four bank-file ITs gained a line end (B2392) | The assertions are the same, and the changelog has the step. But no IT then had a table without one. `anIbanWhoseNumberMayBeCutIsPaidOnlyOnceItsLineHasAnEnd` now does |
 | So did the two tables of `IbanTableTest.requestsShareOneTableUntilItsFileChanges` | As strict. They still have the same length and time, and differ in one byte |
+
+## The trial of all bounds
+
+`scripts/fill-bounds` [failed for two mistakes of its own](all-bounds.md#with-seven-executors). A model that did not write the change found it justified, but less strict in two ways.
+
+- The gateway's caller repeated after any 503. It now does so only after the halt, and only for `unanswered`.
+- With 15 nodes, each got a fifth less heavy junk. The period is now a fifth shorter. The stranger still visits each node less often, and honest clients ask the lying executor less often.
+
+The run that passed was before those two corrections, and the trial was not run again.
+
+The same reader found the change of `Forgery.reordered`, which now takes a block that names a batch twice, as strict.

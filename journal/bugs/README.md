@@ -548,15 +548,34 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2440](B2440-the-fuzzer-built-with-the-wrong-jdk.md) | `scripts/fuzz` built with the machine's default JDK | fixed |
 | [B2441](B2441-executors-keys-erased-storage.md) | Executors' keys alone made every holder delete saved pieces | fixed |
 | [B2442](B2442-a-cache-closed-at-once-stayed-open.md) | A key cache that was closed at once stayed open | fixed |
-| [B2443](B2443-a-chain-file-was-never-repaired.md) | A new executor never finished repairing a file of its chain | open |
-| [B2444](B2444-an-honest-orderer-blamed-at-a-boundary.md) | An executor blamed an honest orderer as an epoch began | open |
+| [B2443](B2443-a-chain-file-was-never-repaired.md) | A stall during a repair put off the rest of it for ten times as long | fixed |
+| [B2444](B2444-an-honest-orderer-blamed-at-a-boundary.md) | An executor blamed an honest orderer as an epoch began | fixed |
 | [B2450](B2450-key-cache-kept-a-hole-after-a-handover.md) | A key cache kept a hole after a handover, and a key paid twice | fixed |
 | [B2451](B2451-a-floor-outlived-its-epoch.md) | A forged height stopped a gateway after the handover | fixed |
 | [B2452](B2452-follow-kept-entries-that-a-handover-ruled-out.md) | `follow` called a table complete whose entries a handover had ruled out | fixed |
 | [B2453](B2453-assets-and-scales-outlived-their-epoch.md) | An account's asset and an asset's scale outlived the seal that proved them | fixed |
 | [B2470](B2470-a-respelt-retry-called-refused.md) | A retry with an option spelt otherwise ended with 1 for an account that it had opened | fixed |
-| [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys have outvoted stays halted after the handover | open |
+| [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys had outvoted stayed halted after the handover | fixed |
 | [B2472](B2472-an-overtaken-plan-called-enacted.md) | `recovery enact` ended with 0 for a plan that another had overtaken | fixed |
+| [B2500](B2500-a-forced-plan-ignored-a-running-executor.md) | A forced plan ignored a running executor, and lost a saved transfer | fixed |
+| [B2501](B2501-no-recovery-without-the-chain.md) | No recovery keeps the checkpoints of upgraded executors once the chain is lost | open |
+| [B2502](B2502-rekey-failed-after-it-had-replaced-the-key.md) | `charter rekey --finish` said "bad input" after it had replaced the key | fixed |
+| [B2503](B2503-fence-said-to-delete-a-mark.md) | `node fence` said to delete a restored executor's mark | fixed |
+| [B2520](B2520-a-wrong-history-said-ready.md) | An executor said `ready` with a block that it had run wrongly | fixed |
+| [B2521](B2521-retired-keys-confirmed-a-false-block.md) | Retired keys could stop an executor for good, by confirming a false block | fixed |
+| [B2522](B2522-the-count-of-watches-ignored-the-capacity.md) | A client's count of watches did not grow with the capacity | fixed |
+| [B2523](B2523-a-rival-handover-strands-a-node.md) | A rival handover from retired keys strands a node | open |
+| [B2540](B2540-a-claim-vouched-for-a-forged-log.md) | A claim vouched for a forged log, and paid twice after the handover | fixed |
+| [B2541](B2541-a-feeds-reader-skipped-entries.md) | A feed's running readers skipped entries after a forced recovery | fixed |
+| [B2542](B2542-a-handover-lowered-an-old-floor.md) | `folderFloor` let a handover lower an earlier release's floor | fixed |
+| [B2543](B2543-an-unusable-ibans-file-gave-500.md) | An unusable `ibans.csv` gave a bare 500 | fixed |
+| [B2544](B2544-a-replaced-key-only-timed-out.md) | A Java client whose key was replaced only timed out | fixed |
+| [B2545](B2545-a-slow-clock-made-dead-drafts.md) | A command with a slow clock made drafts that could not run | fixed |
+| [B2546](B2546-a-replaced-key-vouched-for-ever.md) | TypeScript believed a replaced member's key for ever | fixed |
+| [B2560](B2560-damaged-proof-files-strand-a-volume.md) | Damaged proof files strand a volume whose pieces are intact | open |
+| [B2570](B2570-a-relay-kept-a-members-places.md) | A relay at a gone founder's address locked a member out | fixed |
+| [B2571](B2571-a-comma-moved-the-amount.md) | An unquoted comma in a reference moved the amount | fixed |
+| [B2572](B2572-a-stream-was-silent-between-reads.md) | A stream could be silent for more than 15 s | fixed |
 
 ## What the fixes cost together
 

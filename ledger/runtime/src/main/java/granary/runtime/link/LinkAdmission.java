@@ -142,7 +142,7 @@ final class LinkAdmission {
         }
     }
 
-    /** Whoever relays a connection can keep it open after its client has gone, but cannot make it speak. */
+    /** Whoever relays a connection can keep it open after its client has gone, but soon has nothing to say on it. */
     private void closeMostSilent(PeerQuota quota) {
         links.values().stream()
                 .filter(link -> link.quota() == quota && link.silence().toMillis() > SAFE_SILENCE_MILLIS)

@@ -100,7 +100,7 @@ public final class BoundsTrial {
         gateway.start();
         gateway.awaitListening();
         Duration window = Duration.ofMillis(IdWindow.spanMillis(genesis.timing()));
-        Process traffic = HonestTraffic.start(network.dir(), window.plus(length));
+        Process traffic = HonestTraffic.start(network.dir(), window.plus(length), false);
         var attackers = new HostileMembers(hostile, verifier, network.keys());
         announce("The register is full, and hostile members begin to fill the id window");
         attackers.fillLanes();
@@ -126,7 +126,7 @@ public final class BoundsTrial {
         judgeExecutorsBounds();
 
         withholdFinality(heavyOrderer.join(), length.dividedBy(3));
-        awaitEndOf(HonestTraffic.start(network.dir(), AFTER_OUTAGE));
+        awaitEndOf(HonestTraffic.start(network.dir(), AFTER_OUTAGE, true));
         List<NodeId> late = network.awaitReady(List.of(FAULTY_HOLDER, LAGGARD), TIME_TO_REPAIR);
         require(late.isEmpty(), late + " did not become ready");
         boolean adopted = sampler.highest(Layer.EXECUTION, "snapshot.adopted") > 0;

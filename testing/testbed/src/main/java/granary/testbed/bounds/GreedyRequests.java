@@ -33,7 +33,7 @@ final class GreedyRequests implements Machine {
     private static final long SUBMIT_PERIOD_MILLIS = 60_000;
 
     private static final long SUBMIT_BURST_MILLIS = 1000;
-    private static final long JUNK_PERIOD_MILLIS = 5000;
+    private static final long JUNK_PERIOD_MILLIS = 4000;
     private static final Bytes MALFORMED = Bytes.wrap(new byte[Network.MAX_MESSAGE_BYTES - 4096]);
 
     /** What the hostile members know of the past, and can ask about. Safe to share between threads. */

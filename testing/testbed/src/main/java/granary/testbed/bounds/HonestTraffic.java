@@ -50,6 +50,7 @@ public final class HonestTraffic {
     private final List<Signer> payers;
     private final URI gateway;
     private final String token;
+    private final boolean afterHalt;
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
@@ -60,7 +61,9 @@ public final class HonestTraffic {
     private final Waits byGateway = new Waits("payments by the gateway", STEPS_PER_SECOND / STEPS_PER_GATEWAY_CALL);
     private int steps;
 
-    private HonestTraffic(ClientRuntime runtime, Verifier verifier, DemoKeys keys, URI gateway, String token) {
+    private HonestTraffic(
+            ClientRuntime runtime, Verifier verifier, DemoKeys keys, URI gateway, String token, boolean afterHalt) {
+        this.afterHalt = afterHalt;
         this.gateway = gateway;
         this.token = token;
         genesis = verifier.genesis();
@@ -70,7 +73,7 @@ public final class HonestTraffic {
         payers = IntStream.range(0, MEMBERS).mapToObj(keys::account).toList();
     }
 
-    /** Takes the network's folder and the seconds for which to run. It exits with 0 only if every call was answered. */
+    /** Takes the network's folder, the seconds for which to run, and whether the ledger has just been halted. It exits with 0 only if every call was answered. */
     public static void main(String[] args) throws InterruptedException {
         LocalNetwork network = LocalNetwork.open(Path.of(args[0]));
         var traffic = new HonestTraffic(
@@ -78,7 +81,8 @@ public final class HonestTraffic {
                 new Verifier(network.genesis(), Ed25519.SCHEME),
                 network.keys(),
                 new LocalGateway(network.dir()).url().orElseThrow(),
-                HexFormat.of().formatHex(KeyFile.read(network.dir().resolve("gateway/token"))));
+                HexFormat.of().formatHex(KeyFile.read(network.dir().resolve("gateway/token"))),
+                Boolean.parseBoolean(args[2]));
         long stepNanos = TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
         long startNanos = System.nanoTime();
         BoundsTrial.announce("Honest members begin to pay");
@@ -90,7 +94,7 @@ public final class HonestTraffic {
     }
 
     /** Starts the process in a session of its own, as the nodes are, since Linux shares the processors among sessions. */
-    static Process start(Path network, Duration length) throws IOException {
+    static Process start(Path network, Duration length, boolean afterHalt) throws IOException {
         var command = new ProcessBuilder(
                 "setsid",
                 "--wait",
@@ -102,7 +106,8 @@ public final class HonestTraffic {
                 "-XX:+ExitOnOutOfMemoryError",
                 HonestTraffic.class.getName(),
                 network.toString(),
-                Long.toString(length.toSeconds()));
+                Long.toString(length.toSeconds()),
+                Boolean.toString(afterHalt));
         command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return command.inheritIO().start();
     }
@@ -150,13 +155,15 @@ public final class HonestTraffic {
 
     /** In a halt a gateway answers 503 without waiting, and its caller must repeat the request. */
     private CompletableFuture<Integer> send(HttpRequest request, long deadlineNanos) {
-        return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                .thenApply(HttpResponse::statusCode)
-                .thenCompose(status ->
-                        status == HttpURLConnection.HTTP_UNAVAILABLE && System.nanoTime() - deadlineNanos < 0
-                                ? CompletableFuture.supplyAsync(
-                                                () -> request, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS))
-                                        .thenCompose(again -> send(again, deadlineNanos))
-                                : CompletableFuture.completedFuture(status));
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).thenCompose(answer -> {
+            boolean isHalted = afterHalt
+                    && answer.statusCode() == HttpURLConnection.HTTP_UNAVAILABLE
+                    && answer.body().contains("\"unanswered\"");
+            return isHalted && System.nanoTime() - deadlineNanos < 0
+                    ? CompletableFuture.supplyAsync(
+                                    () -> request, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS))
+                            .thenCompose(again -> send(again, deadlineNanos))
+                    : CompletableFuture.completedFuture(answer.statusCode());
+        });
     }
 }
