@@ -25,7 +25,8 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
             "([1-9][0-9]{0,2}(,[0-9]{2,3}){0,9},[0-9]{3}(\\.[-0-9]*)?(\\p{L}+\\.?)?|([0-9'\u2019]+|[0-9]{1,3}(\\.[0-9]{3}){1,9}),([0-9]{1,2}|-))"
                     + "(-|\\p{Sc}|[A-Z]{3})?");
 
-    private static final Pattern DECIMAL = Pattern.compile("[0-9]+\\.[0-9]+");
+    private static final Pattern DECIMAL =
+            Pattern.compile("\\p{Sc}?\\h*[0-9][0-9,'\u2019]*[.,][0-9]+\\h*(\\p{Sc}|[A-Z]{3})?");
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
 
     /** An IBAN is printed in at most this many groups, and an amount in fewer. */
@@ -115,14 +116,15 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
     void requireUnshifted(CsvRow row, String column, Supplier<String> written) {
         int index = row.columns().indexOf(column);
         if (index + 1 >= row.cells().size()
-                || !DECIMAL.matcher(row.cells().get(index + 1)).matches()
-                || (index >= 0 && row.cells().get(index).contains("."))) {
+                || !DECIMAL.matcher(row.cells().get(index + 1)).matches()) {
             return;
         }
         for (int before = 0; before < index; before++) {
             CsvRow other = row.joinedAfter(before);
             String text = other.cells().get(before);
-            if (isSound(other) && withoutSpaces(written.get()).contains(withoutSpaces(text))) {
+            if (!row.cells().get(before).isEmpty()
+                    && isSound(other.with(index, "1"))
+                    && withoutSpaces(written.get()).contains(withoutSpaces(text))) {
                 throw new MalformedException("%s may be one cell, and the %s then %s. Put each cell in quotes"
                         .formatted(SafeText.quoted(text), column, other.text(column)));
             }

@@ -67,16 +67,20 @@ class CsvTableTest {
             strings = {
                 "to,reference,amount,memo\n7,Invoices 12,13,1500.00\n",
                 "to,reference,amount,memo\n7,Invoices 12, 13, 1500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1500.000000\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,$1500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,\"1,500.00\"\n",
+                "to,reference,amount,memo\n7,Tickets 4471.1,4471.2,1500.00\n",
                 "reference,to,amount,memo\nInvoices 12,13,7,1500.00\n"
             })
     void anUnquotedCommaThatMayHaveMovedTheAmountIsRefused(String text) throws IOException {
-        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "1500.00");
+        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "500.00");
     }
 
     @Test
-    void aNumberAfterTheAmountIsNoDoubtIfTheCellsAreQuotedOrTheAmountHasItsPoint() throws IOException {
-        assertThat(read("to,reference,amount,memo\n7,\"a\",13,1500.00\n7,b,13.00,12.5\n7,c,13,4471\n"))
-                .containsExactly("7 13.000 a", "7 13.000 b", "7 13.000 c");
+    void aNumberAfterTheAmountIsNoDoubtIfItIsWholeOrTheTextBeforeIsQuotedOrEmpty() throws IOException {
+        assertThat(read("to,reference,amount,memo\n7,\"a\",13,1500.00\n7,,13.00,12.5\n7,c,13,4471\n"))
+                .containsExactly("7 13.000 a", "7 13.000 ", "7 13.000 c");
     }
 
     @Test
