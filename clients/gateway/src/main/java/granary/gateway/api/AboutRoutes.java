@@ -95,15 +95,21 @@ public record AboutRoutes(
         }
         Optional<String> obstacle = obstacleToPaying();
         if (obstacle.isPresent()) {
-            throw Problem.UNANSWERED.because(obstacle.get());
+            throw unready(obstacle.get());
         } else if (!readiness.check(call.elapsed()).join()) {
-            throw Problem.UNANSWERED.because("the gateway cannot prove a fresh answer now");
+            throw unready("the gateway cannot prove a fresh answer now");
         } else if (!stored.join()) {
-            throw Problem.UNANSWERED.because("too few storage nodes answer, so nothing can be paid");
+            throw unready("too few storage nodes answer, so nothing can be paid");
         } else if (unsigned.join().isPresent()) {
             throw Problem.UNANSWERED.because(unsigned.join().orElseThrow());
         }
         call.answer(Json.object().put("ready", true));
+    }
+
+    /** The client may know the cause, such as that its key has been replaced. */
+    private RuntimeException unready(String symptom) {
+        return Problem.UNANSWERED.because(symptom
+                + services.client().obstacle().map(cause -> ". " + cause).orElse(""));
     }
 
     private Optional<String> obstacleToPaying() {
