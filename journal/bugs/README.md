@@ -576,6 +576,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2570](B2570-a-relay-kept-a-members-places.md) | A relay at a gone founder's address locked a member out | fixed |
 | [B2571](B2571-a-comma-moved-the-amount.md) | An unquoted comma in a reference moved the amount | fixed |
 | [B2572](B2572-a-stream-was-silent-between-reads.md) | A stream could be silent for more than 15 s | fixed |
+| [B2573](B2573-a-gateway-hid-its-replaced-key.md) | A gateway whose key was replaced blamed the ledger | fixed |
 
 ## What the fixes cost together
 
