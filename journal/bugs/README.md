@@ -561,6 +561,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2501](B2501-no-recovery-without-the-chain.md) | No recovery keeps the checkpoints of upgraded executors once the chain is lost | open |
 | [B2502](B2502-rekey-failed-after-it-had-replaced-the-key.md) | `charter rekey --finish` said "bad input" after it had replaced the key | fixed |
 | [B2503](B2503-fence-said-to-delete-a-mark.md) | `node fence` said to delete a restored executor's mark | fixed |
+| [B2504](B2504-a-half-adopted-plan-made-the-advice-loop.md) | After a half-adopted forced plan, the advice went in a circle | fixed |
 | [B2520](B2520-a-wrong-history-said-ready.md) | An executor said `ready` with a block that it had run wrongly | fixed |
 | [B2521](B2521-retired-keys-confirmed-a-false-block.md) | Retired keys could stop an executor for good, by confirming a false block | fixed |
 | [B2522](B2522-the-count-of-watches-ignored-the-capacity.md) | A client's count of watches did not grow with the capacity | fixed |
@@ -577,6 +578,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2571](B2571-a-comma-moved-the-amount.md) | An unquoted comma in a reference moved the amount | fixed |
 | [B2572](B2572-a-stream-was-silent-between-reads.md) | A stream could be silent for more than 15 s | fixed |
 | [B2573](B2573-a-gateway-hid-its-replaced-key.md) | A gateway whose key was replaced blamed the ledger | fixed |
+| [B2574](B2574-replacements-were-gathered-by-the-clock.md) | The benchmark split one amendment in two on a busy machine | fixed |
 
 ## What the fixes cost together
 

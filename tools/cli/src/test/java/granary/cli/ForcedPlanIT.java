@@ -50,7 +50,7 @@ class ForcedPlanIT {
                                 .json(ExitCode.REFUSED)
                                 .get("error")
                                 .asString())
-                        .contains("execution:3", "--without");
+                        .contains("execution:3", "'recovery stop --without'", "'recovery enact' --without");
                 assertThat(planned.err()).contains("WARNING: [execution:3] gave no report");
                 granary.offline("recovery enact %s --without execution:3", plan).done();
             }

@@ -17,6 +17,7 @@ import granary.testbed.bench.drive.WarmUp;
 import granary.testbed.bench.fault.ExecutedFault;
 import granary.testbed.bench.fault.FaultSchedule;
 import granary.testbed.bench.fault.FaultSwitches;
+import granary.testbed.bench.fault.NodeFault;
 import granary.testbed.bench.load.Load;
 import granary.testbed.bench.load.MemberShare;
 import granary.testbed.bench.measure.ReadRecord;
@@ -87,7 +88,11 @@ final class BenchRun {
         this.progress = progress;
         log = new TransferLog(runPlan.load());
         meter = new UsageMeter(network, members::figures);
-        replacements = new NodeReplacements(benchNetwork, runPlan.links(), progress);
+        replacements = new NodeReplacements(
+                benchNetwork,
+                runPlan.links(),
+                () -> Objects.requireNonNull(schedule).awaitDue(NodeFault.REPLACE),
+                progress);
         injector = new FaultInjector(benchNetwork, members, meter, faultSwitches, replacements, runPlan.links());
     }
 

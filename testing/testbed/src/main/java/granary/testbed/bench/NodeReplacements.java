@@ -22,19 +22,23 @@ import java.util.function.Consumer;
 
 /** Carries out the {@code replace} faults, one amendment at a time. Nodes that are struck together share an amendment. */
 final class NodeReplacements {
-    /** Faults that are due at the same time begin on different threads, within this long of each other. */
+    /** Faults that are due within this long of each other count as together. */
     private static final long GATHERING_MILLIS = 200;
 
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     private final BenchNetwork benchNetwork;
     private final Optional<LinkConditions> links;
+    private final Runnable awaitDue;
     private final Consumer<String> progress;
     private final SortedSet<NodeId> waiting = new TreeSet<>();
     private final Set<NodeId> failed = new ConcurrentSkipListSet<>();
     private CompletableFuture<Void> done = CompletableFuture.completedFuture(null);
 
-    NodeReplacements(BenchNetwork benchNetwork, Optional<LinkConditions> links, Consumer<String> progress) {
+    /** @param awaitDue returns once every replacement whose time has come has been requested */
+    NodeReplacements(
+            BenchNetwork benchNetwork, Optional<LinkConditions> links, Runnable awaitDue, Consumer<String> progress) {
+        this.awaitDue = awaitDue;
         this.benchNetwork = benchNetwork;
         this.links = links;
         this.progress = progress;
@@ -43,7 +47,10 @@ final class NodeReplacements {
     synchronized void request(NodeId node) {
         if (waiting.isEmpty()) {
             done = done.thenRunAsync(
-                    () -> replace(takeWaiting()),
+                    () -> {
+                        awaitDue.run();
+                        replace(takeWaiting());
+                    },
                     CompletableFuture.delayedExecutor(
                             GATHERING_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
         }

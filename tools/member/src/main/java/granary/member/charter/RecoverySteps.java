@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
@@ -69,7 +70,8 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
         if (objection.isPresent() && plan.isForced() && !hasEnded(draft)) {
             return objection.map(
                     why -> why
-                            + ". Draft a new stop. Only if your receipts show a lie, or the loss cannot be avoided, give 'recovery enact' --without");
+                            + ". Draft a new stop. If its plan does the same, it repeats one that some executors have adopted:"
+                            + " name those with 'recovery stop --without'. Only if your receipts show a lie, or the loss cannot be avoided, give 'recovery enact' --without");
         }
         objection.ifPresent(this::warn);
         Committee executors = draft.epoch().execution();
@@ -99,14 +101,18 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                 .filter(node -> !ignored.contains(node))
                 .toList();
         Duration time = plan.isForced() ? PATIENCE : ANSWER_TIME;
+        var adopters = new TreeSet<NodeId>();
         var confirmed = new TreeMap<NodeId, BlockHeader>();
         awaitAll(asked.stream()
-                .map(node -> operator.report(node, draft.stop(), 0, time)
-                        .thenApply(answer -> () ->
-                                confirmed.put(node, answer.report().statement().base()))));
+                .map(node -> operator.report(node, draft.stop(), 0, time).thenApply(answer -> () -> {
+                    confirmed.put(node, answer.report().statement().base());
+                    if (answer.report().statement().adoptedRound() > 0) {
+                        adopters.add(node);
+                    }
+                })));
         List<NodeId> silent =
                 asked.stream().filter(node -> !confirmed.containsKey(node)).toList();
-        if (plan.isForced() && !silent.isEmpty()) {
+        if (plan.isForced() && !silent.isEmpty() && !hasEnded(draft)) {
             warn(silent + " gave no report, so this plan may give up transfers that only they know to be saved");
         }
         return confirmed.entrySet().stream()
@@ -114,7 +120,8 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                         .givesUp(said.getValue().height(), said.getValue().digest()))
                 .map(said -> "block %d of %s".formatted(said.getValue().height(), said.getKey()))
                 .reduce((some, more) -> some + ", " + more)
-                .map("the plan gives up what an executor says is confirmed: "::concat);
+                .map("the plan gives up what an executor says is confirmed: "::concat)
+                .map(why -> adopters.isEmpty() ? why : why + ". A plan has been adopted by " + adopters);
     }
 
     private void warn(String why) {

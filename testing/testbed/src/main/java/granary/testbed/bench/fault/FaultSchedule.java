@@ -5,7 +5,6 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.testbed.bench.measure.RunClock;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +27,9 @@ public final class FaultSchedule {
     private final List<CompletableFuture<Optional<ExecutedFault>>> runs = new ArrayList<>();
     private final CompletableFuture<Boolean> cutShort = new CompletableFuture<>();
 
+    /** Each future completes once its fault has struck, or never will. */
+    private final Map<PlannedFault, CompletableFuture<Void>> planned = new ConcurrentHashMap<>();
+
     private record Victim(Faultable party, ExecutorService thread) {}
 
     /** {@code aim} says which nodes a target means at the moment of asking. {@code parties} is asked once for each node or member. */
@@ -43,15 +45,14 @@ public final class FaultSchedule {
     }
 
     public synchronized void start(List<PlannedFault> faults) {
-        Map<PlannedFault, CompletableFuture<Void>> struck = new HashMap<>();
-        faults.forEach(fault -> struck.put(fault, new CompletableFuture<>()));
+        faults.forEach(fault -> planned.put(fault, new CompletableFuture<>()));
         for (PlannedFault fault : faults) {
-            CompletableFuture<Void> own = Objects.requireNonNull(struck.get(fault));
+            CompletableFuture<Void> own = Objects.requireNonNull(planned.get(fault));
             Runnable untilItsEnd = () -> {
                 own.complete(null);
                 waitUntil(fault.endMillis());
                 // A link that recovered for a moment between two steps of a ramp would empty its queues.
-                struck.forEach((next, hasStruck) -> {
+                planned.forEach((next, hasStruck) -> {
                     if (fault.rampsInto(next)) {
                         hasStruck.join();
                     }
@@ -60,6 +61,16 @@ public final class FaultSchedule {
             runs.add(CompletableFuture.supplyAsync(() -> run(fault, untilItsEnd), Thread::startVirtualThread)
                     .whenComplete((_, _) -> own.complete(null)));
         }
+    }
+
+    /** Waits for the planned faults of that kind whose time has come, however late their threads are. */
+    public void awaitDue(FaultAction action) {
+        long nowMicros = clock.micros();
+        planned.forEach((fault, struck) -> {
+            if (fault.action().equals(action) && fault.atMillis() * 1000 <= nowMicros) {
+                struck.join();
+            }
+        });
     }
 
     /** Begins a fault now, whatever its own times, and leaves it to the caller to end it. */
