@@ -62,7 +62,7 @@ address. It is one run of 10 s for each line. The 4/4/4 network, the gateway and
 
 ### With the attacks on memory, routes, look-ups and the disk
 
-On 0f944d44, `scripts/gateway-crowd` passed among 2,000,000 accounts, and all 2,606 of the modest caller's payments settled.
+On d7e6fb9b, `scripts/gateway-crowd` passed among 2,000,000 accounts, and all 2,606 of the modest caller's payments settled.
 
 On 3a57ab90, `scripts/gateway-crowd` passed with its usual 10 s for each of 23 floods, among 2,000,000 accounts, at a load of 8 to 25. The modest caller was always served: payments within 2.6 s, files within 3.4, look-ups within 1.6 and `/ready` within 1.1.
 The rest of this section is of an earlier run.

@@ -21,7 +21,7 @@ The last one's old plant still makes a holder keep a piece that has expired. It 
 `ExpiryTest.aPieceWhoseExpiryPassesWhileItWaitsForTheTickIsNotKept` catches.
 
 The control had failed too. The runner started in the root, where two tests did not find their vectors, so `retired-keys-answer-first` and
-`seal-beyond-its-epoch` only seemed caught. It now starts in a module's folder. Both are caught, and with no bug planted every named test passed. A rebuild disturbed that run, so 31 of them passed only in a second.
+`seal-beyond-its-epoch` only seemed caught. It now starts in a module's folder. Both are caught, and with no bug planted every named test passed. A rebuild disturbed that run, so 31 of them passed only in a second. On `0f944d44` they all passed in one run.
 Only these ten and the control were run again. The tables below are older.
 
 ## Across the layers and the client (100 storms each)
