@@ -1,5 +1,21 @@
 # The promises, checked on real processes
 
+## On `bf46bba2`, the last change of the product
+
+**The record's check held.** One storm like those [below](#on-16c4952f-among-liars-and-wrong-clocks) ran unattended for five minutes, with 8,241 settled payments, and none of its 75 checks objected.
+
+**Of the 100 scripts that showed B2001 to B2154 at `936464d3`, 97 found the product right, and none showed its bug.** The other 3, of B2120, B2129, gave no verdict before the run was stopped for time.
+On `0bf96ffd` all had ended. Of those, 99 found it right, and B2120's could not build its fork on a busy machine.
+
+The scripts are not part of the project. Four were first adapted, and a model that did not adapt them found them as strict.
+
+| Script of | Change | Unchanged, on `0bf96ffd` |
+|---|---|---|
+| B2040, for `follow` | Its second office has no `nodes` folder, since a copy with nodes is now a ledger of its own | No verdict |
+| B2046 | The TypeScript client is given `member`, as the changelog says | **It showed its bug:** a cancelled key is `unknown` |
+| B2069 | It reads the whole rule of the alert, which has grown | No verdict |
+| B2091 | The edit has `--replaces 1`, as the changelog says | No verdict |
+
 ## On `16c4952f`, among liars and wrong clocks
 
 A model that wrote none of the code recorded and judged these runs, on 4/4/4 and four saturated cores, with a checker from outside the project. **It saw no promise broken.**

@@ -1444,3 +1444,5 @@ A model that wrote none of these changes read them.
 The run that passed was before those two corrections, and the trial was not run again.
 
 The same reader found the change of `Forgery.reordered`, which now takes a block that names a batch twice, as strict.
+
+Another found that the simulator is no less strict for keeping an honest leaver from its successor's switches.
