@@ -1446,3 +1446,8 @@ The run that passed was before those two corrections, and the trial was not run 
 The same reader found the change of `Forgery.reordered`, which now takes a block that names a batch twice, as strict.
 
 Another found that the simulator is no less strict for keeping an honest leaver from its successor's switches.
+
+## Wrong clocks without the wrapper
+
+`SpoiledRepeatsIT` failed once, since the `faketime` command found the semaphore of a killed process with the same id, and never started the product.
+The test now preloads the same library itself, with the same offsets and assertions. No second reader has checked that.

@@ -50,6 +50,9 @@ class SpoiledRepeatsIT extends GatewayFixture {
     private static final int OWN_MEMBER = 44;
     private static final Path FAKETIME = Path.of("/usr/bin/faketime");
 
+    /** The command refuses to start if a killed process with its id has left a semaphore. The library does not. */
+    private static final String PRELOAD = "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1";
+
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<String> commands = new ArrayList<>();
 
@@ -273,7 +276,7 @@ class SpoiledRepeatsIT extends GatewayFixture {
                     .isIn(200, 503);
         } finally {
             skewed.descendants().forEach(ProcessHandle::destroyForcibly);
-            skewed.waitFor();
+            skewed.destroyForcibly().waitFor();
             killAndStartAgain();
         }
     }
@@ -295,8 +298,8 @@ class SpoiledRepeatsIT extends GatewayFixture {
     }
 
     private static String clockOffBy(String error) {
-        return "FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1 %s -m -f %s"
-                .formatted(FAKETIME, error);
+        return "FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 NO_FAKE_STAT=1 %s FAKETIME=%s"
+                .formatted(PRELOAD, error);
     }
 
     private void repeatCommands(Function<String, Terminal.Ended> spoiled) {
