@@ -220,7 +220,10 @@ class EpochLinksTest {
 
         Files.delete(blocked);
 
-        await(() -> !net.status(STAYER).membership().amendments().isEmpty());
+        // A node that halted before its first report has no membership to tell, until it runs again.
+        await(() -> Optional.ofNullable(net.status(STAYER).membership())
+                .filter(told -> !told.amendments().isEmpty())
+                .isPresent());
     }
 
     @Test
