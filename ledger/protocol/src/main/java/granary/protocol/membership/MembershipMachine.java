@@ -17,7 +17,6 @@ import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Membership;
-import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.wire.LinkRule;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -72,14 +71,7 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         entered = newest.epoch();
         roster = first;
         server = new DirectoryServer(host);
-        fetcher = new DirectoryFetcher(
-                host,
-                roster.self() instanceof ClientId,
-                notices,
-                this::directory,
-                this::newest,
-                this::learn,
-                this::onRefuted);
+        fetcher = new DirectoryFetcher(host, roster.self() instanceof ClientId, notices, this::newest, this::learn);
         confirmations = new EpochConfirmations(host, entered);
         store.follow(roster);
     }
@@ -90,9 +82,6 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     abstract void enterInner(Epoch epoch);
 
     abstract Notice ownNotice();
-
-    /** The newest handover has proved false, and this directory has the true one. */
-    abstract void onRefuted(Directory truth);
 
     /** The directory has changed, and the machine inside is in its epoch. This is also called at the start. */
     void onDirectory() {}
@@ -204,12 +193,6 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         }
     }
 
-    /** Gives up the newest handover. The machine inside enters its epoch again. */
-    final void yieldTo(Directory truth) {
-        fetcher.startOver();
-        learn(truth);
-    }
-
     /** Sends the notice to every peer, if it has changed. */
     final void publish() {
         if (entered.number() == directory().epoch().number()) {
@@ -231,10 +214,8 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         if (!directory.equals(directory())) {
             rename(roster.in(directory, entered.number()));
         }
-        while (!CharteredEpoch.openingOf(entered).equals(directory.verifier().opening())) {
-            entered = directory
-                    .epoch()
-                    .at(Math.min(entered.number() + 1, directory.epoch().number()));
+        while (entered.number() < directory.epoch().number()) {
+            entered = directory.epoch().at(entered.number() + 1);
             roster = roster.in(directory, entered.number());
             store.follow(roster);
             announced.clear();
