@@ -101,7 +101,6 @@ final class ForkDetector {
         BlockHeader header = tip.header();
         VoteCertificate finalization = tip.finalization();
         if (finalization == null
-                || header.votingEpoch() != verifier.epoch().number()
                 || !heardThisTick.add(orderer)
                 || newConflict(header).isEmpty()) {
             return;
@@ -141,10 +140,15 @@ final class ForkDetector {
         });
     }
 
-    /** Returns the height of the log's block that this one excludes, unless that would tell nothing new. */
+    /**
+     * Returns the height of the log's block that this one excludes, unless that would tell nothing new. A block of an
+     * ended epoch tells nothing, since retired keys can finalize any.
+     */
     private OptionalLong newConflict(BlockHeader other) {
         long height = Math.min(other.height(), log.top().height());
-        if (height < other.height() - 1 || !isNews(height) || verifier.isGivenUp(other)) {
+        if (height < other.height() - 1
+                || !isNews(height)
+                || other.votingEpoch() != verifier.epoch().number()) {
             return OptionalLong.empty();
         }
         Hash own = log.digest(height);

@@ -47,7 +47,7 @@ public record CsvRow(long line, char separator, List<String> columns, List<Strin
     /** Returns the row as it would be if the comma after this cell were part of it, and its last cells left out. */
     CsvRow joinedAfter(int index) {
         var joined = new ArrayList<>(cells);
-        joined.set(index, cells.get(index) + "," + joined.remove(index + 1));
+        joined.set(index, cells.get(index) + separator + joined.remove(index + 1));
         while (joined.size() < columns.size()) {
             joined.add("");
         }

@@ -101,11 +101,11 @@ public record CsvTable(
                     if (lines > 1) {
                         others.requireOneRow(named, written.get().lines().toList());
                     }
-                    if (separator == ',') {
-                        for (String column : decimals) {
+                    for (String column : decimals) {
+                        if (separator == ',') {
                             others.requireUnsplit(named, column, written);
-                            others.requireUnshifted(named, column, written);
                         }
+                        others.requireUnshifted(named, column, written);
                     }
                     accept.accept(named, parse.apply(named.requireWhole()));
                     numbers.forEach(column -> column.add(named));

@@ -25,8 +25,9 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
             "([1-9][0-9]{0,2}(,[0-9]{2,3}){0,9},[0-9]{3}(\\.[-0-9]*)?(\\p{L}+\\.?)?|([0-9'\u2019]+|[0-9]{1,3}(\\.[0-9]{3}){1,9}),([0-9]{1,2}|-))"
                     + "(-|\\p{Sc}|[A-Z]{3})?");
 
-    private static final Pattern DECIMAL =
-            Pattern.compile("\\p{Sc}?\\h*[0-9][0-9,'\u2019]*[.,][0-9]+\\h*(\\p{Sc}|[A-Z]{3})?");
+    private static final Pattern UNIT = Pattern.compile("^(\\p{Sc}|[A-Z]{3})\\h?|\\h?(\\p{Sc}|[A-Z]{3})$");
+    private static final Pattern INDIAN_AMOUNT = Pattern.compile("[1-9][0-9]?(,[0-9]{2}){1,9},[0-9]{3}(\\.[0-9]+)?");
+    private static final Pattern DIGITS = Pattern.compile("[0-9]+");
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
 
     /** An IBAN is printed in at most this many groups, and an amount in fewer. */
@@ -110,13 +111,12 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
     }
 
     /**
-     * An unquoted comma in a text before the amount moves the amount into the next cell, which may have been left out.
-     * A whole number there is too often a real reference to be doubted.
+     * An unquoted separator in a text before the amount moves the amount into the next cell, which may have been left
+     * out. Bare digits there are too often a real reference to be doubted.
      */
     void requireUnshifted(CsvRow row, String column, Supplier<String> written) {
         int index = row.columns().indexOf(column);
-        if (index + 1 >= row.cells().size()
-                || !DECIMAL.matcher(row.cells().get(index + 1)).matches()) {
+        if (index + 1 >= row.cells().size() || !isMarkedNumber(row.cells().get(index + 1))) {
             return;
         }
         for (int before = 0; before < index; before++) {
@@ -129,6 +129,14 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
                         .formatted(SafeText.quoted(text), column, other.text(column)));
             }
         }
+    }
+
+    /** Whether it has decimals or grouped thousands, in any spelling that an amount may have. */
+    private static boolean isMarkedNumber(String cell) {
+        String number = UNIT.matcher(cell).replaceAll("");
+        return !DIGITS.matcher(number).matches()
+                && (SpelledNumbers.isNumber(number)
+                        || INDIAN_AMOUNT.matcher(number).matches());
     }
 
     /** An export may print more decimal places than the asset has, so a usual amount need not be one that could be paid. */

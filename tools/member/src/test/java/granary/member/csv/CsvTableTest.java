@@ -71,16 +71,26 @@ class CsvTableTest {
                 "to,reference,amount,memo\n7,Invoices 12,13,$1500.00\n",
                 "to,reference,amount,memo\n7,Invoices 12,13,\"1,500.00\"\n",
                 "to,reference,amount,memo\n7,Tickets 4471.1,4471.2,1500.00\n",
-                "reference,to,amount,memo\nInvoices 12,13,7,1500.00\n"
+                "reference,to,amount,memo\nInvoices 12,13,7,1500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1 500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1\u00a0500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1\u202f500.00 EUR\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1'500\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,\"1.500,00\"\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,\"1,21,500.00\"\n",
+                "to;reference;amount;memo\n7;Invoices 12;13;1500,00\n",
+                "to|reference|amount|memo\n7|Invoices 12|13|1500.00\n"
             })
     void anUnquotedCommaThatMayHaveMovedTheAmountIsRefused(String text) throws IOException {
-        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "500.00");
+        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "500");
     }
 
     @Test
     void aNumberAfterTheAmountIsNoDoubtIfItIsWholeOrTheTextBeforeIsQuotedOrEmpty() throws IOException {
         assertThat(read("to,reference,amount,memo\n7,\"a\",13,1500.00\n7,,13.00,12.5\n7,c,13,4471\n"))
                 .containsExactly("7 13.000 a", "7 13.000 ", "7 13.000 c");
+        assertThat(read("to;reference;amount;memo\n7;rent;13,50;01.02.2027\n7;hay;13;12 34 56\n"))
+                .containsExactly("7 13.500 rent", "7 13.000 hay");
     }
 
     @Test

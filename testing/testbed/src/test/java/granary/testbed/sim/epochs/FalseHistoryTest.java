@@ -113,6 +113,37 @@ class FalseHistoryTest {
     }
 
     @Test
+    void aLyingExecutorRaisesNoAlarmWithABlockOfTheEndedEpoch() {
+        world.runFor(3000);
+        ChainSegment forged = falseChain(2, 1, 1);
+        ledger.replacing(world.epoch().ordering().nodes()).enact();
+        saveInNewestEpoch(ledger);
+        SimNode liar = ledger.execution().getFirst();
+        SimNode victim = ledger.execution().getLast();
+        liar.markFaulty();
+        long view = world.epoch().openingView() + 2;
+        var echo = new ExecutionMessage.Echoed(
+                new BlockHeader(view, forged.last().height(), view - 1, Hash.ZERO, 1, Hash.ZERO));
+        var told = new ArrayList<SimMessage>();
+        world.links().rewrite(sent -> {
+            if (sent.from().equals(liar) && sent.message() instanceof ChainMessage.Ancestors) {
+                told.add(sent);
+                return new ChainMessage.Ancestors(forged);
+            }
+            return sent.from().equals(liar) && sent.message() instanceof ExecutionMessage.Echoed
+                    ? echo
+                    : sent.message();
+        });
+
+        liar.restart();
+        victim.restart();
+        world.runFor(5000);
+
+        assertThat(told).anyMatch(sent -> sent.to().equals(victim));
+        assertThat(ledger.execution()).noneMatch(node -> node.monitor().metric("alarm.fork") > 0);
+    }
+
+    @Test
     void anExecutorThatRetiredKeysOutvotedGoesOnOnceItHasTheHandover() {
         SimNode victim = ledger.execution().getLast();
         List<SimNode> stolen = List.copyOf(ledger.execution().subList(0, 2));

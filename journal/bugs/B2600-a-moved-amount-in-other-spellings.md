@@ -1,0 +1,13 @@
+# B2600: a moved amount was still paid, in other spellings and with other separators
+
+**Fixed.** It is what [B2571](B2571-an-unquoted-comma-moved-the-amount.md) left. Found on real processes by independent testing of that fix, by a model. It broke P43.
+
+Under `from,to,asset,reference,amount,memo`, the row `0,8,EUR@0,Invoices 4712,4713,1 500.00` paid 4713. So did `"1.500,00"`, and the same mistake in files with semicolons or bars.
+
+**Cause.** The doubt had a pattern of its own for an amount, which was narrower than the reader's. And it was raised only where commas separate the cells.
+
+**Fix.** The doubt asks the reader whether the next cell is a number, and holds for every separator. Only bare digits raise none, for the reason in B2571.
+
+**Cost.** More rows with a text, an amount and then a spelled number are refused until the text is quoted. A date such as `01.02.2027` is no number, but `02.2027` is.
+
+**Test.** Seven new cases of `CsvTableTest.anUnquotedCommaThatMayHaveMovedTheAmountIsRefused` failed without the fix.
