@@ -1,6 +1,6 @@
 # B2600: a moved amount was still paid, in other spellings and with other separators
 
-**Fixed.** It is what [B2571](B2571-an-unquoted-comma-moved-the-amount.md) left. Found on real processes by independent testing of that fix, by a model. It broke P43.
+**Fixed.** It is what [B2571](B2571-a-comma-moved-the-amount.md) left. Found on real processes by independent testing of that fix, by a model. It broke P43.
 
 Under `from,to,asset,reference,amount,memo`, the row `0,8,EUR@0,Invoices 4712,4713,1 500.00` paid 4713. So did `"1.500,00"`, and the same mistake in files with semicolons or bars.
 

@@ -119,6 +119,18 @@ final class GatewayCaller implements AutoCloseable {
                 });
     }
 
+    /** On a busy machine a short wait can end before anything was sent. The answer then says to repeat the request. */
+    CompletableFuture<Reply> signedUntilSent(String path, String key, Object body) {
+        CompletableFuture<Reply> reply = signed(path, key, body);
+        for (int repeat = 0; repeat < 4; repeat++) {
+            reply = reply.thenCompose(
+                    last -> last.json().path("code").asString().equals("unanswered")
+                            ? signed(path, key, body)
+                            : CompletableFuture.completedFuture(last));
+        }
+        return reply;
+    }
+
     @Override
     public void close() {
         http.shutdownNow();

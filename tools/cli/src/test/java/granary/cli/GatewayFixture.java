@@ -168,9 +168,9 @@ abstract class GatewayFixture {
 
     /** The caller gives up while the ledger is halted, and the bulk's opening is saved afterwards. */
     void openWithoutPaying(GatewayCaller caller, String key, String orders) {
-        assertThat(whileHalted(() ->
-                        caller.signed(BULK + "?wait=2", key, orders).join().status()))
-                .isEqualTo(202);
+        GatewayCaller.Reply reply = whileHalted(
+                () -> caller.signedUntilSent(BULK + "?wait=2", key, orders).join());
+        assertThat(reply.status()).as(reply.text()).isEqualTo(202);
         while (caller.getWithToken("/v1/keys/" + key).status() == 404) {
             Thread.onSpinWait();
         }

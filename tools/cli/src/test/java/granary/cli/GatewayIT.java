@@ -394,7 +394,8 @@ class GatewayIT extends GatewayFixture {
         List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
         network.pause(quorumBreakers);
         try {
-            Reply unknown = gateway.signed(BULK + "?wait=8", "harvest", request).join();
+            Reply unknown = gateway.signedUntilSent(BULK + "?wait=8", "harvest", request)
+                    .join();
             assertThat(unknown.status()).as(unknown.text()).isEqualTo(202);
             assertThat(unknown.json().get("unknown").intValue()).isEqualTo(4000);
             process.kill();
@@ -411,7 +412,7 @@ class GatewayIT extends GatewayFixture {
         Reply unknown;
         network.pause(quorumBreakers);
         try {
-            unknown = gateway.signed(TRANSFERS + "?wait=3", "dead", transfer(94, 95, "5"))
+            unknown = gateway.signedUntilSent(TRANSFERS + "?wait=3", "dead", transfer(94, 95, "5"))
                     .join();
             assertThat(unknown.status()).as(unknown.text()).isEqualTo(202);
             process.kill();

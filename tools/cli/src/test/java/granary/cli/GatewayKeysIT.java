@@ -121,8 +121,8 @@ class GatewayKeysIT extends GatewayFixture {
         String order = until(deadline, transfer(30, 31, "5"));
         String orders = until(deadline, bulk(2, _ -> transfer(30, 31, "5")));
         whileHalted(() -> {
-            CompletableFuture<Reply> many = gateway.signed(BULK + "?wait=2", "late bulk", orders);
-            assertThat(gateway.signed(TRANSFERS + "?wait=2", "late", order)
+            CompletableFuture<Reply> many = gateway.signedUntilSent(BULK + "?wait=2", "late bulk", orders);
+            assertThat(gateway.signedUntilSent(TRANSFERS + "?wait=2", "late", order)
                             .join()
                             .status())
                     .isEqualTo(202);

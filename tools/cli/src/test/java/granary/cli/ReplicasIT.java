@@ -179,8 +179,8 @@ class ReplicasIT extends ReplicasFixture {
         network.pause(quorumBreakers);
         try {
             List<CompletableFuture<Reply>> held = IntStream.range(0, 10)
-                    .mapToObj(
-                            each -> replica(1).signed(TRANSFERS + "?wait=2", "held " + each, transfer(payer, 21, "1")))
+                    .mapToObj(each ->
+                            replica(1).signedUntilSent(TRANSFERS + "?wait=2", "held " + each, transfer(payer, 21, "1")))
                     .toList();
             assertThat(held).allMatch(reply -> reply.join().status() == 202);
             IntStream.range(0, 10)
