@@ -428,6 +428,31 @@ class FollowIT extends GatewayFixture {
         }
     }
 
+    /** B2641. The trigger makes the job lose every race, as one that is further from the database does on a busy feed. */
+    @Test
+    void catchingUpEndsOnceAnotherFollowerHasStoredEverything() throws Exception {
+        postgres.query("postgres", "CREATE DATABASE raced");
+        String follow = "follow " + postgres.url("raced") + " --member 26";
+        terminal.run("%s --catch-up", follow).done();
+        postgres.query("raced", """
+            CREATE ROLE loser LOGIN;
+            GRANT ALL ON granary_feeds, granary_entries TO loser;
+            CREATE FUNCTION lose() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE TRIGGER lose BEFORE UPDATE ON granary_feeds FOR EACH ROW WHEN (current_user = 'loser') EXECUTE FUNCTION lose()
+            """);
+        gateway.signed(TRANSFERS, transfer(25, 26, "1")).ok();
+        Process job = terminal.start(follow.replace("user=granary", "user=loser") + " --catch-up --timeout 120");
+        Process follower = terminal.start(follow);
+        try {
+            assertThat(job.waitFor(TIMEOUT)).as("the job has ended").isTrue();
+            assertThat(job.exitValue()).isEqualTo(ExitCode.DONE);
+            assertThat(postgres.query("raced", CURSOR_IF_WHOLE)).containsExactly("1");
+        } finally {
+            job.destroyForcibly();
+            follower.destroyForcibly();
+        }
+    }
+
     @Test
     void mistakesAreToldFromOutages() throws SQLException {
         postgres.query("postgres", "CREATE DATABASE forms");

@@ -38,7 +38,10 @@ public final class FeedFollower {
      */
     public record Position(long cursor, long total, long completeUntilMillis) {}
 
-    /** Decides after each stored page whether to go on. An idle feed yields an empty page about once a second. */
+    /** Where the table stood when it was compared with the ledger, and the ledger's time then. */
+    private record Comparison(Position position, long ledgerMillis) {}
+
+    /** Decides after each page that this follower or another has stored whether to go on. An idle feed yields an empty page about once a second. */
     public interface Observer {
         boolean shouldGoOn(Position position);
     }
@@ -72,12 +75,16 @@ public final class FeedFollower {
         try (var tables = new FeedTables(url, genesis, member)) {
             tables.prepare();
             tables.checkAll();
-            requireSameHistory(tables);
+            long beganMillis = requireSameHistory(tables).ledgerMillis();
             // This repeats when the cursor has been moved, entries have been lost or deleted, or an epoch has begun.
             while (!copyFrom(tables.cursor(), tables, observer)) {
                 tables.prepare();
                 tables.checkLast();
-                requireSameHistory(tables);
+                Position position = requireSameHistory(tables).position();
+                // Another follower may win every race, and what it has stored counts as much.
+                if (position.completeUntilMillis() >= beganMillis && !observer.shouldGoOn(position)) {
+                    return;
+                }
             }
         } catch (SQLException e) {
             mayBeRestoring |= FeedTables.NO_KEY.equals(e.getSQLState());
@@ -100,7 +107,7 @@ public final class FeedFollower {
      * Only the last entry shows whether the table was filled from this chain. A copy of a ledger has the same network, and a
      * handover may have ruled out seals of the epoch before.
      */
-    private void requireSameHistory(FeedTables tables) throws SQLException {
+    private Comparison requireSameHistory(FeedTables tables) throws SQLException {
         if (epoch != client.epoch().number()) {
             epoch = client.epoch().number();
             reader = new FeedReader(genesis, client, member, timeout);
@@ -110,6 +117,7 @@ public final class FeedFollower {
         var _ = client.raiseFloorToPresent(timeout).join();
         FeedPage page = client.feed(member, Math.max(0, cursor - 1), Duration.ZERO, timeout)
                 .join();
+        long ledgerMillis = page.seal().timeMillis();
         if (cursor > 0 && (page.size() == 0 || !tables.has(page.entries().getFirst()))) {
             tables.lower(claimed, new FeedTables.Completeness(0, claimed.height()));
             // The table may have been emptied meanwhile.
@@ -120,12 +128,12 @@ public final class FeedFollower {
                                         + " Use another database, or delete the member's rows from both tables")
                                 .formatted(cursor - 1, member));
             }
-        } else {
-            tables.lower(
-                    claimed,
-                    new FeedTables.Completeness(
-                            page.seal().timeMillis(), page.seal().height()));
+            return new Comparison(new Position(0, page.total(), 0), ledgerMillis);
         }
+        tables.lower(
+                claimed, new FeedTables.Completeness(ledgerMillis, page.seal().height()));
+        return new Comparison(
+                new Position(cursor, page.total(), Math.min(claimed.untilMillis(), ledgerMillis)), ledgerMillis);
     }
 
     /**
