@@ -30,6 +30,8 @@ total is shown to everybody, and "YOUR" is only a mark on some of them. The word
 when the named keys could not sign for some party. An account that others can spend from or block is marked "SHARED"
 ([why](bugs/ways-in-review.md)).
 
+Retired keys can forge even those facts, so a reader that can reach the ledger [compares them with it](bugs/B2640-retired-keys-lifted-a-tokens-limits.md).
+
 A memo is the one text that the drafter controls. It is escaped down to printable ASCII, left-to-right letters and currency
 signs, wrapped inside a fence, and put first, so that it cannot scroll the operations off the screen.
 

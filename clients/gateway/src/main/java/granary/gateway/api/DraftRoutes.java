@@ -104,7 +104,8 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
     }
 
     private Draft draftIn(ApiCall call) {
-        return Draft.read(call.body(ONE_DRAFT).get("draft"), services.verifier());
+        return Draft.read(call.body(ONE_DRAFT).get("draft"), services.verifier())
+                .confirmedBy(ProofBundle.from(services.genesis(), services.client(), call::timeLeft));
     }
 
     private void explain(ApiCall call, Draft draft) {

@@ -123,6 +123,15 @@ public final class Draft {
         return DraftFile.read(json, verifier);
     }
 
+    /**
+     * Returns this draft, once the ledger has borne out what its proofs of ended epochs say of an account's asset and
+     * member, an asset's goods and issuer, and a hold's terms. Retired keys can forge such proofs, so a reader that can
+     * reach the ledger calls this before it relies on them. Nothing is read for a proof of the reader's own epoch.
+     */
+    public Draft confirmedBy(ProofBundle present) {
+        return new Draft(body, proofBundle.confirmedBy(present), signatures);
+    }
+
     public ObjectNode toJson() {
         return DraftFile.write(this);
     }

@@ -10,6 +10,7 @@ import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
+import granary.protocol.register.RegisterRecord;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.time.Duration;
@@ -167,6 +168,40 @@ public final class ProofBundle {
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */
     ProofBundle extract() {
         return new ProofBundle(genesis, known, ofProofs, this::proofOf);
+    }
+
+    /** Makes a bundle that reads from this one, but gives a proof of an ended epoch only if the present bears it out. */
+    ProofBundle confirmedBy(ProofBundle present) {
+        return new ProofBundle(genesis, known, ofProofs, key -> {
+            RecordProof proof = proofOf(key);
+            if (proof.seal().epoch() < epoch().number()) {
+                proof.record().ifPresent(present::requireSameFixedFacts);
+            }
+            return proof;
+        });
+    }
+
+    private void requireSameFixedFacts(RegisterRecord claimed) {
+        boolean same = switch (claimed) {
+            case Account old ->
+                proofOf(old.number())
+                        .account()
+                        .filter(now ->
+                                now.member() == old.member() && now.asset().equals(old.asset()))
+                        .isPresent();
+            case Asset old ->
+                proofOf(old.key())
+                        .record(Asset.class)
+                        .filter(now -> now.goods().equals(old.goods()) && now.issuer() == old.issuer())
+                        .isPresent();
+            // Only a hold can leave the register, so its absence shows no forgery, and has a reason of its own.
+            case Hold old -> hold(old.id()).terms().equals(old.terms());
+            default -> true;
+        };
+        if (!same) {
+            throw Reason.BAD_DRAFT.because(
+                    "the draft cannot be trusted: the ledger contradicts one of its proofs, which retired keys have signed");
+        }
     }
 
     Collection<RecordProof> recordProofs() {

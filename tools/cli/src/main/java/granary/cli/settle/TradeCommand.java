@@ -19,6 +19,7 @@ import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
@@ -206,7 +207,7 @@ public final class TradeCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft draft = DraftFiles.read(file, ledger.epoch());
-                SignedOrder order = SignedOrder.of(draft);
+                SignedOrder order = confirmed(draft, session.proofBundle(timeout.deadline()));
                 if (receiptFile != null) {
                     UserFiles.requireWritable(receiptFile);
                 }
@@ -216,6 +217,19 @@ public final class TradeCommand extends BaseCommand {
                 var rivals = new RivalCheck(session, deadline);
                 return new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.")
                         .send(order, session, deadline, refusal -> rivals.noneDidTheSame(refusal, Optional.empty()));
+            }
+        }
+
+        /** A draft may have settled before the ledger forgot its hold, so its outcome is still told, but with no words. */
+        private static SignedOrder confirmed(Draft draft, ProofBundle present) {
+            Transaction transaction = draft.transaction();
+            try {
+                return SignedOrder.of(draft.confirmedBy(present));
+            } catch (TradeException e) {
+                if (e.reason() != TradeException.Reason.UNKNOWN_HOLD) {
+                    throw e;
+                }
+                return new SignedOrder(transaction, List.of());
             }
         }
 
