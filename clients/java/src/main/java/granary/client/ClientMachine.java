@@ -134,7 +134,7 @@ public final class ClientMachine implements Machine {
         ledger = new LedgerClock(host.clock());
         clockCheck = new ClockCheck(host.clock());
         calls = new OpenCalls(host.clock(), verifier.epoch());
-        beginEpoch();
+        beginEpoch(Optional.empty());
     }
 
     /** Starts afresh in a new epoch, and makes every open call again. Whatever was under way in the old one is dropped. */
@@ -142,10 +142,10 @@ public final class ClientMachine implements Machine {
     public void enter(Epoch epoch) {
         scope.close();
         verifier = verifier.in(epoch);
-        beginEpoch();
+        beginEpoch(Optional.of(present));
     }
 
-    private void beginEpoch() {
+    private void beginEpoch(Optional<PresentHeight> earlier) {
         Epoch epoch = verifier.epoch();
         entered.accept(verifier);
         scope = new HostScope(lifelongHost);
@@ -190,6 +190,7 @@ public final class ClientMachine implements Machine {
         keyLogs = new KeyLogReader(verifier, host, responseVerifier, floor, keyLogServers);
         feeds = new FeedPageReader(verifier, host, responseVerifier, floor, indexers);
         present = new PresentHeight(epoch, host.clock(), host.network(), floor, reads::fetchSeal);
+        earlier.ifPresent(present::succeed);
         refusals = new RefusalReader(epoch, host);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
         epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);

@@ -11,6 +11,10 @@ final class ShownFloor {
 
     private final NavigableMap<Long, Long> highestByEpoch = new TreeMap<>();
     private Epoch present;
+
+    /** The highest height of the present epoch that may rest on its handover alone, and on no seal. */
+    private long byHandover;
+
     private volatile SeenHeight floor;
 
     ShownFloor(Epoch first) {
@@ -23,6 +27,11 @@ final class ShownFloor {
     }
 
     synchronized void enter(Epoch epoch) {
+        // The same epoch is entered again only if its handover was false.
+        if (epoch.number() != present.number() || epoch.start().equals(present.start())) {
+            highestByEpoch.merge(present.number(), byHandover, Math::max);
+        }
+        byHandover = 0;
         present = epoch;
         long height = highestByEpoch.entrySet().stream()
                 .mapToLong(seen -> standing(seen.getKey(), seen.getValue()))
@@ -32,7 +41,12 @@ final class ShownFloor {
     }
 
     synchronized void raise(SeenHeight seen) {
-        highestByEpoch.merge(seen.epoch(), seen.height(), Math::max);
+        long aboveOpening = seen.height() - present.start().height();
+        if (seen.epoch() == present.number() && (aboveOpening == 0 || aboveOpening == 1)) {
+            byHandover = Math.max(byHandover, seen.height());
+        } else {
+            highestByEpoch.merge(seen.epoch(), seen.height(), Math::max);
+        }
         floor = new SeenHeight(present.number(), Math.max(floor.height(), standing(seen.epoch(), seen.height())));
     }
 

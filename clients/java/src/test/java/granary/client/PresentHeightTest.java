@@ -59,6 +59,19 @@ class PresentHeightTest {
         assertThat(present(_ -> nonce -> tip(40, 21).apply(nonce - 1))).isEmpty();
     }
 
+    /** B2523. The client has entered its epoch a second time. */
+    @Test
+    void norOneToAnEarlierInstance() {
+        var earlier = new PresentHeight(GENESIS, executors, executors, floor, this::fetchSeal);
+        var _ = executors.<Optional<Long>>answerTo(
+                (_, answer) -> earlier.raiseFloor(100, answer), (_, asked) -> rounds.add(((TipRequest) asked).nonce()));
+        long oldNonce = rounds.iterator().next();
+
+        present.succeed(earlier);
+
+        assertThat(present(_ -> _ -> tip(40, 21).apply(oldNonce))).isEmpty();
+    }
+
     @Test
     void norWhileTheOthersThatCouldStandInForItAreSlow() {
         delayMillis = executor -> executor < 9 ? 1 : 2000;

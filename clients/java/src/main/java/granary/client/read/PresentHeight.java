@@ -63,6 +63,7 @@ public final class PresentHeight {
     private final Network network;
     private final Floor floor;
     private final SealSource seals;
+    private final long firstNonce;
 
     /** The rounds that have been asked and still have callers, by their nonces. */
     private final NavigableMap<Long, Round> open = new TreeMap<>();
@@ -81,8 +82,16 @@ public final class PresentHeight {
         this.floor = floor;
         this.seals = seals;
         executors = epoch.execution();
-        nonce = RequestNumbers.firstIn(epoch);
+        firstNonce = RequestNumbers.firstIn(epoch);
+        nonce = firstNonce;
         owed = new long[executors.size()];
+    }
+
+    /** If an epoch is entered twice, answers to the earlier instance may still come. They must count for no round of this one. */
+    public void succeed(PresentHeight earlier) {
+        if (earlier.firstNonce == firstNonce) {
+            nonce = earlier.nonce;
+        }
     }
 
     /** The answer is the new floor, or empty if too few executors answered in time. */

@@ -25,10 +25,12 @@ public final class ClientMembership extends MembershipMachine {
         requireVersionOf(epoch());
     }
 
-    /** Takes a directory that another client of this process has verified, if it is of this network. Nodes also move within an epoch. */
+    /** Takes a directory that another client of this process has verified, unless it is of another network or a rival handover. Nodes also move within an epoch. */
     public void offer(Directory other) {
         Epoch known = newest().epoch();
-        if (other.epoch().network().equals(known.network()) && other.epoch().number() >= known.number()) {
+        boolean fits = other.epoch().number() > known.number()
+                || other.verifier().opening().equals(newest().verifier().opening());
+        if (other.epoch().network().equals(known.network()) && fits) {
             learn(newest().with(other.verifier()).with(other.contents()));
         }
     }
@@ -57,6 +59,14 @@ public final class ClientMembership extends MembershipMachine {
     void enterInner(Epoch epoch) {
         requireVersionOf(epoch);
         client.enter(epoch);
+    }
+
+    @Override
+    void onRefuted(Directory truth) {
+        host.monitor()
+                .warn(
+                        "This client had taken a false handover. It goes on under the one that the present executors have.");
+        yieldTo(truth);
     }
 
     private void requireVersionOf(Epoch epoch) {

@@ -60,9 +60,12 @@ final class DirectoryFetcher {
 
     private final Host host;
     private final boolean isClient;
+    private final Supplier<Directory> inForce;
     private final Supplier<Directory> newest;
     private final Consumer<Directory> learnt;
+    private final Consumer<Directory> refuted;
     private final Map<Peer, Notice> notices;
+    private final RivalTally rivals = new RivalTally();
 
     /** The hash of each peer's directory when it last had nothing more to give. */
     private final Map<Peer, Hash> exhausted = new HashMap<>();
@@ -77,12 +80,17 @@ final class DirectoryFetcher {
     private boolean inRound;
     private int askedInRound;
 
+    /** @param refuted is given the true directory, once the newest handover has proved false */
     DirectoryFetcher(
             Host host,
             boolean isClient,
             Map<Peer, Notice> notices,
+            Supplier<Directory> inForce,
             Supplier<Directory> newest,
-            Consumer<Directory> learnt) {
+            Consumer<Directory> learnt,
+            Consumer<Directory> refuted) {
+        this.inForce = inForce;
+        this.refuted = refuted;
         this.host = host;
         this.isClient = isClient;
         this.notices = notices;
@@ -142,6 +150,7 @@ final class DirectoryFetcher {
     void forget(Peer peer) {
         exhausted.remove(peer);
         asked.remove(peer);
+        rivals.forget(peer);
     }
 
     /** Returns null if anything new in the page is false. */
@@ -154,7 +163,9 @@ final class DirectoryFetcher {
             host.monitor().count("alarm.rival_handover", 1);
             host.monitor()
                     .warn(
-                            "Two valid handovers open one epoch with different blocks, so retired keys have been misused. The first is kept.");
+                            "Two valid handovers open one epoch with different blocks, so retired keys have been misused.");
+            RivalTally.rivalIn(page.handovers(), own.verifier())
+                    .ifPresent(rival -> onRival(sender, own, rival, addresses));
             return null;
         }
         try {
@@ -166,6 +177,30 @@ final class DirectoryFetcher {
             }
             return null;
         }
+    }
+
+    /** The addresses are taken in any case, since a thief would not say where the present executors are. */
+    private void onRival(Peer sender, Directory own, Verifier rival, List<SignedAddress> addresses) {
+        Directory addressed;
+        try {
+            addressed = own.with(addresses);
+        } catch (MalformedException _) {
+            return;
+        }
+        learnt.accept(addressed);
+        // Until a handover is in force, retired keys still have the names of their seats.
+        boolean namesHold =
+                inForce.get().verifier().opening().equals(own.verifier().opening());
+        boolean hasSuccessor = rival.epoch().number() > own.epoch().number();
+        if (hasSuccessor || (namesHold && rivals.prevails(sender, own.verifier(), rival))) {
+            refuted.accept(Directory.of(rival).with(addressed.contents().addresses()));
+        }
+    }
+
+    /** Lets every peer be asked again, since what it has shown was judged by a false handover. */
+    void startOver() {
+        pausedUntilMillis.clear();
+        exhausted.clear();
     }
 
     /** A client is asked only if it is an epoch ahead. That saves a node which has been away until it knows no living node. */

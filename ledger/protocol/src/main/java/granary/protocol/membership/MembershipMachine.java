@@ -17,6 +17,7 @@ import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import granary.protocol.port.Membership;
+import granary.protocol.verify.CharteredEpoch;
 import granary.protocol.wire.LinkRule;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -71,7 +72,14 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         entered = newest.epoch();
         roster = first;
         server = new DirectoryServer(host);
-        fetcher = new DirectoryFetcher(host, roster.self() instanceof ClientId, notices, this::newest, this::learn);
+        fetcher = new DirectoryFetcher(
+                host,
+                roster.self() instanceof ClientId,
+                notices,
+                this::directory,
+                this::newest,
+                this::learn,
+                this::onRefuted);
         confirmations = new EpochConfirmations(host, entered);
         store.follow(roster);
     }
@@ -82,6 +90,9 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
     abstract void enterInner(Epoch epoch);
 
     abstract Notice ownNotice();
+
+    /** The newest handover has proved false, and this directory has the true one. */
+    abstract void onRefuted(Directory truth);
 
     /** The directory has changed, and the machine inside is in its epoch. This is also called at the start. */
     void onDirectory() {}
@@ -193,6 +204,12 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         }
     }
 
+    /** Gives up the newest handover. The machine inside enters its epoch again. */
+    final void yieldTo(Directory truth) {
+        fetcher.startOver();
+        learn(truth);
+    }
+
     /** Sends the notice to every peer, if it has changed. */
     final void publish() {
         if (entered.number() == directory().epoch().number()) {
@@ -214,8 +231,10 @@ public abstract sealed class MembershipMachine implements Machine, Membership pe
         if (!directory.equals(directory())) {
             rename(roster.in(directory, entered.number()));
         }
-        while (entered.number() < directory.epoch().number()) {
-            entered = directory.epoch().at(entered.number() + 1);
+        while (!CharteredEpoch.openingOf(entered).equals(directory.verifier().opening())) {
+            entered = directory
+                    .epoch()
+                    .at(Math.min(entered.number() + 1, directory.epoch().number()));
             roster = roster.in(directory, entered.number());
             store.follow(roster);
             announced.clear();

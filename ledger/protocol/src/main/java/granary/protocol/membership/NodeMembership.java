@@ -27,8 +27,10 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
+import granary.protocol.port.Monitor;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,9 @@ public final class NodeMembership extends MembershipMachine {
 
     /** How often it looks on a crowded machine, where looking took an eighth of a holder's main thread. */
     private static final long CROWDED_REVIEW_MILLIS = 500;
+
+    private static final String MISLED =
+            "it has taken a false handover from retired keys, and cannot follow. See 'rival-handover' in the runbook";
 
     private final Disk disk;
     private final AmendmentPool amendments;
@@ -59,6 +64,9 @@ public final class NodeMembership extends MembershipMachine {
     private boolean wasEnactable;
     private boolean reviewDue;
 
+    /** The epoch whose handover has proved false, if any has. */
+    private long refutedEpoch = -1;
+
     /** Stands in for the layer of a node whose key had retired before it started. */
     private static final class NoLayer implements NodeMachine {
         @Override
@@ -70,6 +78,36 @@ public final class NodeMembership extends MembershipMachine {
         @Override
         public NodeStatus status() {
             return new NodeStatus(NodeStatus.State.HALTED, 0, "its key has retired");
+        }
+    }
+
+    /** A layer that judges its peers by a false handover would blame the honest ones. */
+    private final class LayerMonitor implements Monitor {
+        @Override
+        public void count(String name, long amount) {
+            host.monitor().count(name, amount);
+        }
+
+        @Override
+        public void gauge(String name, long value) {
+            host.monitor().gauge(name, value);
+        }
+
+        @Override
+        public void warn(String sentence) {
+            host.monitor().warn(sentence);
+        }
+
+        @Override
+        public void time(String stage, long millis) {
+            host.monitor().time(stage, millis);
+        }
+
+        @Override
+        public void blame(Peer peer, Fault fault) {
+            if (!isMisled()) {
+                host.monitor().blame(peer, fault);
+            }
         }
     }
 
@@ -104,7 +142,9 @@ public final class NodeMembership extends MembershipMachine {
         identity = as(node, directory.verifier());
         assembly = new HandoverAssembly(identity.verifier(), host.monitor());
         DiskMembership.note(disk, identity, directory);
-        layer = identity.role() == Role.RETIRED ? new NoLayer() : factory.apply(identity, host.with(this));
+        layer = identity.role() == Role.RETIRED
+                ? new NoLayer()
+                : factory.apply(identity, host.with(this).with(new LayerMonitor()));
     }
 
     public NodeIdentity identity() {
@@ -117,7 +157,8 @@ public final class NodeMembership extends MembershipMachine {
     }
 
     public NodeStatus status() {
-        return layer.status();
+        NodeStatus status = layer.status();
+        return isMisled() ? new NodeStatus(NodeStatus.State.HALTED, status.height(), MISLED) : status;
     }
 
     public MembershipStatus report() {
@@ -206,6 +247,12 @@ public final class NodeMembership extends MembershipMachine {
                 epoch().number(), directory().hash(), complete, ready == null ? List.of() : ready.own(), ownEcho);
     }
 
+    /** Its layer has stored the false block, and cannot enter an epoch twice. */
+    @Override
+    void onRefuted(Directory truth) {
+        refutedEpoch = newest().epoch().number();
+    }
+
     @Override
     void onDirectory() {
         learn(amendments.catchUpWith(newest()));
@@ -232,6 +279,10 @@ public final class NodeMembership extends MembershipMachine {
         Epoch epoch = verifier.epoch();
         ProtocolVersions.require(epoch);
         return node.in(verifier, Role.of(node.signer().publicKey(), node.self(), epoch));
+    }
+
+    private boolean isMisled() {
+        return refutedEpoch == epoch().number();
     }
 
     private void assemble() {

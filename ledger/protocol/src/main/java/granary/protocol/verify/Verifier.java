@@ -120,7 +120,7 @@ public final class Verifier {
     }
 
     /**
-     * Does as {@link #after}, with the one exception that a client makes. It gives up its newest handover for a rival with the
+     * Does as {@link #after}, with an exception that a client makes. It gives up its newest handover for a rival with the
      * same charter and a valid successor, since that charter's own members have then vouched for the rival. Otherwise a thief of
      * retired keys who answered first could strand a new client for good.
      */

@@ -14,6 +14,7 @@ import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Role;
+import granary.protocol.membership.ClientMembership;
 import granary.protocol.membership.Directory;
 import granary.protocol.message.DirectoryContents;
 import granary.protocol.message.MembershipMessage;
@@ -33,6 +34,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
@@ -233,6 +235,38 @@ class MembershipTest {
             assertThat(process.monitor().hasBlamed(SEAT, Fault.BAD_CHARTER)).isEqualTo(!valid);
             assertThat(process.roster().directory().verifier().opening()).isEqualTo(opening);
         });
+    }
+
+    /** B2523. Three of the four executors are n − f. */
+    @ParameterizedTest
+    @CsvSource({"EXECUTION, 2, false", "EXECUTION, 3, true", "STORAGE, 4, false"})
+    void aClientGivesUpItsHandoverOnlyForThatOfEnoughPresentExecutors(Layer layer, int nodes, boolean yields) {
+        SimAmendment amendment = rig.replacing(List.of());
+        Handover rival = rig.handover(amendment.signed());
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        rig.enact(amendment);
+        var opening = world.verifier().opening();
+
+        world.nodes(layer).subList(0, nodes).forEach(node -> rig.announce(rival, node.id()));
+        world.runFor(5000);
+
+        assertThat(client.monitor().metric("alarm.rival_handover")).isGreaterThanOrEqualTo(nodes);
+        assertThat(client.roster().directory().verifier().opening()).isEqualTo(yields ? rival.header() : opening);
+    }
+
+    /** B2610. */
+    @Test
+    void aClientOutlivesARivalHandoverFromAnotherClientOfItsProcess() {
+        SimAmendment amendment = rig.replacing(List.of());
+        Directory rival = world.directory()
+                .with(new DirectoryContents(List.of(rig.handover(amendment.signed())), null, List.of()));
+        SimClient<Recorder> client = world.startClient(1, Recorder::new);
+        rig.enact(amendment);
+
+        client.run(() -> ((ClientMembership) client.machine().host.membership()).offer(rival));
+        world.runFor(500);
+
+        assertThat(client.roster().directory()).isEqualTo(stayer.roster().directory());
     }
 
     /** In the first case its operator steps in, as the runbook says. */
