@@ -453,6 +453,29 @@ class FollowIT extends GatewayFixture {
         }
     }
 
+    /** B2643. The policy hides the last entry once, as if it had been lost and another follower had stored it again. */
+    @Test
+    void anEntryThatIsMissingForAMomentIsNotTakenForAnotherLedgers() throws SQLException {
+        postgres.query("postgres", "CREATE DATABASE refilled");
+        String catchUp = "follow " + postgres.url("refilled") + " --member 28 --catch-up";
+        gateway.signed(TRANSFERS, transfer(27, 28, "1")).ok();
+        terminal.run("%s", catchUp).done();
+        postgres.query("refilled", """
+            CREATE ROLE second LOGIN;
+            CREATE SEQUENCE looks;
+            GRANT ALL ON granary_feeds, granary_entries, looks TO second;
+            ALTER TABLE granary_entries ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY once ON granary_entries
+                USING (CASE WHEN current_query() LIKE 'SELECT%body_hash%' THEN nextval('looks') > 1 ELSE true END)
+            """);
+
+        terminal.run("%s", catchUp.replace("user=granary", "user=second")).done();
+
+        assertThat(postgres.query("refilled", "SELECT last_value > 1 FROM looks"))
+                .as("it has looked again")
+                .containsExactly("t");
+    }
+
     @Test
     void mistakesAreToldFromOutages() throws SQLException {
         postgres.query("postgres", "CREATE DATABASE forms");

@@ -1,5 +1,6 @@
 package granary.backoffice.sql;
 
+import granary.backoffice.sql.FeedTables.Fingerprint;
 import granary.client.GranaryClient;
 import granary.client.trade.TradeException;
 import granary.protocol.genesis.Genesis;
@@ -9,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -112,28 +114,35 @@ public final class FeedFollower {
             epoch = client.epoch().number();
             reader = new FeedReader(genesis, client, member, timeout);
         }
-        long cursor = tables.cursor();
-        FeedTables.Completeness claimed = tables.completeness();
-        var _ = client.raiseFloorToPresent(timeout).join();
-        FeedPage page = client.feed(member, Math.max(0, cursor - 1), Duration.ZERO, timeout)
-                .join();
-        long ledgerMillis = page.seal().timeMillis();
-        if (cursor > 0 && (page.size() == 0 || !tables.has(page.entries().getFirst()))) {
-            tables.lower(claimed, new FeedTables.Completeness(0, claimed.height()));
-            // The table may have been emptied meanwhile.
-            tables.checkLast();
-            if (tables.cursor() >= cursor) {
-                throw new SetupException(
-                        ("entry %d of member %d in the database is not this ledger's, and may be from a copy of it, or from blocks that a recovery gave up."
-                                        + " Use another database, or delete the member's rows from both tables")
-                                .formatted(cursor - 1, member));
+        while (true) {
+            long cursor = tables.cursor();
+            FeedTables.Completeness claimed = tables.completeness();
+            var _ = client.raiseFloorToPresent(timeout).join();
+            FeedPage page = client.feed(member, Math.max(0, cursor - 1), Duration.ZERO, timeout)
+                    .join();
+            if (cursor > 0) {
+                Optional<Fingerprint> stored = tables.fingerprintAt(cursor - 1);
+                if (stored.isEmpty()) {
+                    // The table has lost entries meanwhile, which says nothing of where they came from.
+                    tables.prepare();
+                    tables.checkLast();
+                    continue;
+                }
+                if (!stored.equals(page.entries().stream().findFirst().map(Fingerprint::of))) {
+                    tables.lower(claimed, new FeedTables.Completeness(0, claimed.height()));
+                    throw new SetupException(
+                            ("entry %d of member %d in the database is not this ledger's, and may be from a copy of it, or from blocks that a recovery gave up."
+                                            + " Use another database, or delete the member's rows from both tables")
+                                    .formatted(cursor - 1, member));
+                }
             }
-            return new Comparison(new Position(0, page.total(), 0), ledgerMillis);
+            long ledgerMillis = page.seal().timeMillis();
+            tables.lower(
+                    claimed,
+                    new FeedTables.Completeness(ledgerMillis, page.seal().height()));
+            return new Comparison(
+                    new Position(cursor, page.total(), Math.min(claimed.untilMillis(), ledgerMillis)), ledgerMillis);
         }
-        tables.lower(
-                claimed, new FeedTables.Completeness(ledgerMillis, page.seal().height()));
-        return new Comparison(
-                new Position(cursor, page.total(), Math.min(claimed.untilMillis(), ledgerMillis)), ledgerMillis);
     }
 
     /**

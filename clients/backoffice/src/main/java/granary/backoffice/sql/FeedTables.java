@@ -18,6 +18,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,16 @@ final class FeedTables implements AutoCloseable {
 
     /** What a member's row says of the table: until when it is complete, and at which height the ledger shows all of it. */
     record Completeness(long untilMillis, long height) {}
+
+    /** What tells an entry from one with the same number in another chain. */
+    record Fingerprint(long height, Instant time, String bodyHash) {
+        static Fingerprint of(Entry entry) {
+            return new Fingerprint(
+                    entry.height(),
+                    Instant.ofEpochMilli(entry.timeMillis()),
+                    entry.transaction().bodyHash().toString());
+        }
+    }
 
     private final Connection connection;
     private final String network;
@@ -191,19 +202,21 @@ final class FeedTables implements AutoCloseable {
         }
     }
 
-    /** Whether the table has this very entry, from the same block. */
-    boolean has(Entry entry) throws SQLException {
+    /** Returns nothing if that entry is missing, or is not below the cursor. */
+    Optional<Fingerprint> fingerprintAt(long sequence) throws SQLException {
         try (PreparedStatement query = connection.prepareStatement("""
-            SELECT 1 FROM granary_entries
-            WHERE member = ? AND sequence = ? AND height = ? AND time = ? AND body_hash = decode(?, 'hex')
+            SELECT entry.height, time, encode(body_hash, 'hex') FROM granary_feeds JOIN granary_entries AS entry USING (member)
+            WHERE member = ? AND sequence = ? AND sequence < next_sequence
             """)) {
             query.setInt(1, member);
-            query.setLong(2, entry.sequence());
-            query.setLong(3, entry.height());
-            query.setObject(4, Instant.ofEpochMilli(entry.timeMillis()).atOffset(ZoneOffset.UTC));
-            query.setString(5, entry.transaction().bodyHash().toString());
+            query.setLong(2, sequence);
             try (ResultSet found = query.executeQuery()) {
-                return found.next();
+                return found.next()
+                        ? Optional.of(new Fingerprint(
+                                found.getLong(1),
+                                found.getObject(2, OffsetDateTime.class).toInstant(),
+                                found.getString(3)))
+                        : Optional.empty();
             }
         }
     }
