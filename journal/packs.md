@@ -87,7 +87,7 @@ After the first second that is 55 to 65 MB/s, or a day in 15 to 18 minutes. A wh
 
 - Twenty liars who all announce that they are repairing still slow a repair tenfold.
 - Reading back [passes the system's cache](bugs/B2246-a-draft-was-read-back-from-memory.md), but not the device's. A device that loses a synced write is then found by the scrubber.
-- A repair needs the paths of 19 peers, [even if every pack is sound](bugs/B2560-damaged-proof-files-strand-a-volume.md).
+- Sound packs mend lost proof files, but [not beside every lie](bugs/B2630-lost-proof-files-beside-liars.md).
 - One volume is built at a time, so one that cannot be finished holds up the others.
 - Damage that the scrubber, a reader or a compaction meets in the database halts the node while it is [salvaged](salvage.md).
 

@@ -1,23 +1,26 @@
 # B2560: damaged proof files strand a volume whose pieces are intact
 
-**Open.** It is fixed for the case that was found, and not if one more holder is hit. Found on real processes by independent testing, by a model. Both cases are beyond the fault limits.
+**Fixed.** [B2630](B2630-lost-proof-files-beside-liars.md) is what is left beside liars. Found on real processes by independent testing, by a model. The case is beyond the fault limits.
 
 **How it showed.** One byte was flipped in the same volume's proof file on three of four holders. They still lacked the volume after 130 s, and `audit` exited with 3.
 
 **Cause.** A holder found its pieces only through the proof file, and a repair needed k peers' pieces with their paths: 2 of 4, or 20 of 60. A path can be computed again only from the whole batch.
 
-**Fix.** A build reads its old pack by the blocks' layout. If `StripeFetcher` is about to give up a batch and is one piece short, it adds the holder's own. The result is kept only if it has the root that the chain names. A failure blames nobody.
-No format or message changes, and nothing unproven is stored or served. It costs one more read of a damaged stripe, and such a repair first waits for four timeouts. If the peer is away then, the next try comes when the build gives way to another volume.
+**Fix.** A piece lies at the same offset in every seat's pack, and the blocks give that offset. So a holder that has its piece without the path names the place in a `StripeRequest`, and a peer that cannot prove its piece sends what its pack has there.
+`UnprovenFetcher` decodes k of the pieces, drawn anew for each try, and keeps the result only if it has the root that the chain names. All n pieces give the paths without decoding, which serves for a wrongly coded batch.
+A failure blames nobody, and nothing unproven is stored. It runs beside the single fetch of a certified batch, until either succeeds. A holder that has lost its pack too waits until k others have mended theirs.
 
-**What is left.** That gains exactly one holder. A batch needs k − 1 sound paths, so it is still stranded if all 4 holders lose the same part of a proof file, or 42 of 60. That figure is by reasoning. These were weighed by reading, and not written:
+**Cost.** The request has a new field, which needs no new version: `936464d3` skips it and answers as before, and is never sent a piece without a path. Until k − 1 peers are upgraded or have their proofs, the bug remains.
+The field makes a peer open one file and read at most 512 KiB, within the rates of repair. Such a repair first waits for the bulk fetch's four timeouts, and then asks for each batch alone. A volume of full size was not timed.
 
-| Way | Why not |
+| Way | Result |
 |---|---|
-| Answer `StripeRequest` with pieces that have no path | A request names no block, so a holder knows the layout only while it builds that stripe, and k holders must do so at once. Paths are also how a liar is found: released holders would blame honest peers, and one liar could spoil every try |
-| Ask for whole shards | It is a new message, and 20 true shards cannot be told from false ones without a certificate of the packs |
+| Add only the holder's own piece when the bulk fetch gives up | It was the first fix. It gained exactly one holder, and did not try again if the peer was away. It is deleted |
+| Let the peer find the piece by the blocks | Not written. It knows the layout only while it builds that stripe, so k holders would have to do so at once |
+| A new message | Not written. A released node takes an unknown kind for a malformed frame |
 
-Nothing is lost while the packs are kept, since a tool could decode k of them and check the roots. No such tool exists.
-
-**Tests.** `LostProofsTest`. Three damaged holders fail without the fix, and four are expected to fail. A false piece in a pack with sound checksums is not kept. The finder's case is now repaired on real processes, and its audit passes.
+**Tests.** `LostProofsTest` and `LostProofsOfBadCodingTest`, which fail without the fix. On real processes all four holders had six volumes' proof files flipped, cut or deleted, or three of them did, and two packs were deleted too.
+Each file came back byte for byte, and the audit passed. So it did with one holder of `936464d3`, which mended its own files after the others.
 
 **Wrong guesses.** The test first passed without the fix. It did so with no restart, and with one just after the damage. Probably the holders' caches served the pieces in the first case, and the databases had them back in the second.
+A holder that was given another's pack seemed stuck after 85 s. It keeps a wrong file on purpose, and its status says so. Once that was moved away, both files were back in 2 s.

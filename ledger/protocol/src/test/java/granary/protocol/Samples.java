@@ -172,6 +172,10 @@ public final class Samples {
                         List.of(new StorageMessage.Store(HEADER, BATCH.pieces().get(1)))),
                 new StorageMessage.PieceRequest(batch, 30_000),
                 new StorageMessage.StripeRequest(-7, List.of(new StorageMessage.PieceRequest(batch, 30_000))),
+                new StorageMessage.StripeRequest(
+                        8,
+                        List.of(new StorageMessage.PieceRequest(batch, 30_000)),
+                        new StorageMessage.PackPlace(2, 900, 70)),
                 new StorageMessage.StripePieces(
                         -7, new TreeMap<>(Map.of(255, BATCH.pieces().get(1))), 0),
                 new StorageMessage.Repairing(),

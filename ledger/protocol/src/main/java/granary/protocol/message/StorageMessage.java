@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that disperse a batch's pieces and retrieve them. */
 public sealed interface StorageMessage extends Message {
@@ -125,13 +126,34 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
-    /** A storage node that repairs a closed volume asks another for its own pieces of many of a stripe's batches. */
-    record StripeRequest(long request, List<PieceRequest> batches) implements StorageMessage {
+    /** Where a batch's piece lies in a volume's pack. It follows from the blocks alone, so it is the same for every seat. */
+    record PackPlace(long volume, long offset, int length) {
+        public PackPlace {
+            MalformedException.require(
+                    volume >= 0 && offset >= 0 && length >= 0 && length <= BatchHeader.MAX_LENGTH,
+                    "no piece can lie there");
+        }
+    }
+
+    /**
+     * A storage node that repairs a closed volume asks another for its own pieces of many of a stripe's batches.
+     *
+     * @param unproven is only for a single batch. A node that cannot prove its piece then sends what its pack has there, with no path
+     */
+    record StripeRequest(
+            long request,
+            List<PieceRequest> batches,
+            @Nullable PackPlace unproven) implements StorageMessage {
         public static final int MAX_BATCHES = 256;
 
         public StripeRequest {
             batches = List.copyOf(batches);
             MalformedException.require(batches.size() <= MAX_BATCHES, "too many pieces are asked for");
+            MalformedException.require(unproven == null || batches.size() == 1, "a place is for one batch");
+        }
+
+        public StripeRequest(long request, List<PieceRequest> batches) {
+            this(request, batches, null);
         }
     }
 

@@ -50,11 +50,7 @@ final class StorageWire {
                         .addAllPieces(
                                 pieces.stream().map(StorageWire::encodeStore).toList()));
             case PieceRequest request -> out.setPieceRequest(encodeRequest(request));
-            case StorageMessage.StripeRequest(var request, var batches) ->
-                out.setStripeRequest(Storage.StripeRequest.newBuilder()
-                        .setRequest(request)
-                        .addAllBatches(
-                                batches.stream().map(StorageWire::encodeRequest).toList()));
+            case StorageMessage.StripeRequest request -> out.setStripeRequest(encodeStripeRequest(request));
             case StorageMessage.StripePieces(var request, var pieces, var busyMillis) ->
                 out.setStripePieces(Storage.StripePieces.newBuilder()
                         .setRequest(request)
@@ -92,12 +88,7 @@ final class StorageWire {
                         .map(StorageWire::decodeStore)
                         .toList());
             case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
-            case STRIPE_REQUEST ->
-                new StorageMessage.StripeRequest(
-                        in.getStripeRequest().getRequest(),
-                        in.getStripeRequest().getBatchesList().stream()
-                                .map(StorageWire::decodeRequest)
-                                .toList());
+            case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
@@ -122,6 +113,31 @@ final class StorageWire {
 
     private static PieceRequest decodeRequest(Storage.PieceRequest in) {
         return new PieceRequest(unpack(in.getBatch(), Hash::read), in.getExpiryMillis());
+    }
+
+    private static Storage.StripeRequest.Builder encodeStripeRequest(StorageMessage.StripeRequest request) {
+        Storage.StripeRequest.Builder out = Storage.StripeRequest.newBuilder()
+                .setRequest(request.request())
+                .addAllBatches(request.batches().stream()
+                        .map(StorageWire::encodeRequest)
+                        .toList());
+        StorageMessage.PackPlace place = request.unproven();
+        return place == null
+                ? out
+                : out.setUnproven(Storage.PackPlace.newBuilder()
+                        .setVolume(place.volume())
+                        .setOffset(place.offset())
+                        .setLength(place.length()));
+    }
+
+    private static StorageMessage.StripeRequest decodeStripeRequest(Storage.StripeRequest in) {
+        Storage.PackPlace place = in.getUnproven();
+        return new StorageMessage.StripeRequest(
+                in.getRequest(),
+                in.getBatchesList().stream().map(StorageWire::decodeRequest).toList(),
+                in.hasUnproven()
+                        ? new StorageMessage.PackPlace(place.getVolume(), place.getOffset(), place.getLength())
+                        : null);
     }
 
     private static StorageMessage.StripePieces decodeStripe(Storage.StripePieces in) {

@@ -4,6 +4,9 @@ import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerklePath;
+import granary.protocol.message.StorageMessage.PackPlace;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.volume.FileFlaw;
 import granary.storage.store.BatchKey;
@@ -60,6 +63,18 @@ public final class PackReader implements AutoCloseable {
         return List.of();
     }
 
+    /**
+     * Returns what the pack has in that place, as this seat's piece with no path. Nothing is checked but the file's checksums. A
+     * peer names the place, so a failure is not noted as a flaw.
+     */
+    public Optional<Piece> unprovenAt(PackPlace place, Hash batch) {
+        costBytes += OPEN_COST_BYTES + place.length();
+        try (ImmutableFiles.Reader file = packs.files.open(new ImmutableFiles.Name(Packs.PACK, place.volume()))) {
+            return Optional.ofNullable(file == null ? null : file.read(place.offset(), place.length()))
+                    .map(data -> new Piece(packs.code.pieceOf(packs.seat, batch), Bytes.wrap(data), MerklePath.EMPTY));
+        }
+    }
+
     /** What the reads so far have cost, beyond the bytes of their pieces. */
     public long costBytes() {
         return costBytes;
@@ -96,13 +111,13 @@ public final class PackReader implements AutoCloseable {
     }
 
     /** Returns whatever is sound of the pack where the stripe's pieces belong, by the blocks' layout alone. Nothing is checked. */
-    Map<BatchHeader, Bytes> unprovenIn(PackHead head, Stripe stripe) {
+    Map<BatchHeader, PieceSource.Unproven> unprovenIn(PackHead head, Stripe stripe) {
         open(head.volume());
         long shardEnd = 0;
         for (PackHead.StripeEntry entry : head.stripes()) {
             shardEnd += entry.shardBytes();
             if (pack != null && entry.firstHeight() == stripe.first().height()) {
-                return StripeFiles.unproven(pack, shardEnd, stripe, packs.code);
+                return StripeFiles.unproven(pack, head.volume(), shardEnd, stripe, packs.code);
             }
         }
         return Map.of();

@@ -3,6 +3,7 @@ package granary.storage.pack;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.chain.Block;
 import granary.protocol.codec.Bytes;
+import granary.protocol.message.StorageMessage.PackPlace;
 import granary.storage.store.StoredPiece;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,12 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Obtains from other nodes what this node should have of ordered batches. */
 public interface PieceSource {
+    /** What an old pack has where this node's piece belongs. It has no path, and may be zeros or false. */
+    record Unproven(PackPlace place, Bytes data) {}
+
     /**
      * A timely batch, by its place in a final block whose certificate has not been verified.
      *
-     * @param unproven what an old pack has where this node's piece belongs. It has no path, and may be zeros or false
+     * @param unproven is null unless that part of the old pack is sound
      */
-    record Wanted(Block block, int place, @Nullable Bytes unproven) {
+    record Wanted(Block block, int place, @Nullable Unproven unproven) {
         public SignedHeader signedHeader() {
             return block.certificate().batches().get(place);
         }

@@ -10,6 +10,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.HashDomain;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.message.StorageMessage.PackPlace;
 import granary.protocol.port.ImmutableFiles;
 import granary.storage.store.BatchKey;
 import granary.storage.store.StoredPiece;
@@ -123,14 +124,16 @@ record StripeFiles(
     }
 
     /** Reads the pieces' places in a shard that ends at this offset, without the proofs. Damaged ones are left out. */
-    static Map<BatchHeader, Bytes> unproven(ImmutableFiles.Reader pack, long shardEnd, Stripe stripe, BatchCode code) {
-        var pieces = new HashMap<BatchHeader, Bytes>();
+    static Map<BatchHeader, PieceSource.Unproven> unproven(
+            ImmutableFiles.Reader pack, long volume, long shardEnd, Stripe stripe, BatchCode code) {
+        var pieces = new HashMap<BatchHeader, PieceSource.Unproven>();
         long offset = shardEnd;
         for (BatchHeader header : stripe.batches().reversed()) {
             offset -= code.pieceLength(header);
             byte[] data = pack.read(offset, code.pieceLength(header));
             if (data != null) {
-                pieces.put(header, Bytes.wrap(data));
+                pieces.put(
+                        header, new PieceSource.Unproven(new PackPlace(volume, offset, data.length), Bytes.wrap(data)));
             }
         }
         return pieces;

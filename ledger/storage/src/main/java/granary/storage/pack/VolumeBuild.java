@@ -3,7 +3,6 @@ package granary.storage.pack;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.chain.Block;
-import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Volumes;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
@@ -42,7 +41,7 @@ final class VolumeBuild {
             PackingPace pace) {}
 
     /** What this node has of each of a stripe's batches, and what its old pack has in their places if any is lacking. */
-    private record Own(List<StoredPiece> holdings, Map<BatchHeader, Bytes> unproven) {}
+    private record Own(List<StoredPiece> holdings, Map<BatchHeader, PieceSource.Unproven> unproven) {}
 
     private static final class OpenStripe {
         final Stripe stripe;

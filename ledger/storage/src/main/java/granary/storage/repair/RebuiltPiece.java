@@ -45,6 +45,20 @@ record RebuiltPiece(StoredPiece holding, @Nullable Verified<Evidence> evidence) 
                         header, coded.pieces().get(code.pieceOf(identity.self().index(), header.id()))));
     }
 
+    /** Runs as a task. Every seat's piece together gives the paths without decoding, even of a wrongly coded batch. */
+    static Optional<RebuiltPiece> ifAllAreThere(NodeIdentity identity, BatchHeader header, List<Piece> distinct) {
+        if (distinct.size() < identity.epoch().storage().size()) {
+            return Optional.empty();
+        }
+        var data = new byte[distinct.size()][];
+        distinct.forEach(piece -> data[piece.index()] = piece.data().array());
+        BatchCode code = identity.verifier().batches().code();
+        Piece own = BatchCode.commit(new byte[0], data)
+                .pieces()
+                .get(code.pieceOf(identity.self().index(), header.id()));
+        return code.belongs(header, own) ? Optional.of(own(header, own)) : Optional.empty();
+    }
+
     /** Counts the repair, and keeps any evidence against the disperser. */
     void report(Epoch present, Monitor monitor, EvidenceStore evidenceStore) {
         if (evidence != null) {

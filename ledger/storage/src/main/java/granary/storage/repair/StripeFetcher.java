@@ -2,9 +2,7 @@ package granary.storage.repair;
 
 import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
-import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.SignedHeader;
-import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
@@ -19,7 +17,6 @@ import granary.protocol.request.Request;
 import granary.protocol.request.RequestPolicy;
 import granary.protocol.request.Requester;
 import granary.protocol.verify.Fault;
-import granary.storage.pack.PieceSource.Wanted;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +27,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Rebuilds this node's pieces of many batches from one answer of each of twenty peers. A day has millions of batches, and asking
@@ -38,7 +34,7 @@ import java.util.stream.Stream;
  *
  * <p>A rebuilt piece is checked against its batch's root, so the pieces that it was made from need no check. Only if that fails
  * are their paths checked, which shows who lied. The fetcher gives up on a batch that it cannot soon get, since nobody has
- * verified its certificate. Before that, this node's own piece that has lost its path stands in for one peer's.
+ * verified its certificate.
  */
 final class StripeFetcher {
     /** The shortest wait for the pieces of many batches before more storage nodes are asked. */
@@ -90,7 +86,7 @@ final class StripeFetcher {
     }
 
     /** Calls back once, with the pieces that it has rebuilt, by their batches' places in the list. */
-    void fetch(List<Wanted> batches, Consumer<Map<Integer, RebuiltPiece>> done) {
+    void fetch(List<SignedHeader> batches, Consumer<Map<Integer, RebuiltPiece>> done) {
         // An answer to an earlier incarnation must not be taken for a false one.
         nextNumber = fetches.isEmpty() ? host.random().nextLong() : nextNumber + 1;
         var fetch = new Fetch(nextNumber, batches, done);
@@ -135,25 +131,6 @@ final class StripeFetcher {
         return new Attempt(rebuilt, List.of());
     }
 
-    /** Runs as a task. A failure blames nobody and proves nothing of the batch, since the own piece may be the false one. */
-    private Map<Integer, RebuiltPiece> rebuildWithOwn(
-            NodeIdentity self, List<Wanted> wanted, List<Integer> places, List<Map<Integer, Piece>> answers) {
-        var rebuilt = new TreeMap<Integer, RebuiltPiece>();
-        for (int place : places) {
-            BatchHeader header = wanted.get(place).signedHeader().header();
-            var own = new Piece(
-                    code.pieceOf(self.self().index(), header.id()),
-                    Objects.requireNonNull(wanted.get(place).unproven()),
-                    MerklePath.EMPTY);
-            List<Piece> pieces = Stream.concat(Stream.of(own), answers.stream().map(answer -> answer.get(place)))
-                    .filter(Objects::nonNull)
-                    .sorted(Comparator.comparingInt(Piece::index))
-                    .toList();
-            RebuiltPiece.ifWellCoded(self, header, pieces).ifPresent(piece -> rebuilt.put(place, piece));
-        }
-        return rebuilt;
-    }
-
     private List<NodeId> liarsAmong(Map<NodeId, Map<Integer, Piece>> answers, List<SignedHeader> batches) {
         return answers.entrySet().stream()
                 .filter(answer -> !answer.getValue().entrySet().stream()
@@ -164,7 +141,6 @@ final class StripeFetcher {
     }
 
     private final class Fetch implements Request {
-        private final List<Wanted> wanted;
         private final List<SignedHeader> batches;
         private final StripeRequest request;
         private final Consumer<Map<Integer, RebuiltPiece>> done;
@@ -178,9 +154,8 @@ final class StripeFetcher {
         private int timeoutsPassed;
         private boolean rebuilding;
 
-        Fetch(long number, List<Wanted> wanted, Consumer<Map<Integer, RebuiltPiece>> done) {
-            this.wanted = wanted;
-            batches = wanted.stream().map(Wanted::signedHeader).toList();
+        Fetch(long number, List<SignedHeader> batches, Consumer<Map<Integer, RebuiltPiece>> done) {
+            this.batches = batches;
             this.done = done;
             counts = new int[batches.size()];
             request = new StripeRequest(
@@ -225,33 +200,9 @@ final class StripeFetcher {
         @Override
         public void timedOut() {
             if (!rebuilding && ++timeoutsPassed >= MAX_TIMEOUTS) {
-                tryOwnAndGiveUp();
+                open.cancel();
+                end();
             }
-        }
-
-        private void tryOwnAndGiveUp() {
-            List<Integer> places = left().filter(place -> counts[place] == code.piecesNeeded() - 1
-                            && wanted.get(place).unproven() != null)
-                    .boxed()
-                    .toList();
-            if (places.isEmpty()) {
-                giveUp();
-                return;
-            }
-            rebuilding = true;
-            NodeIdentity self = identity;
-            var given = List.copyOf(answers.values());
-            host.workers().runInBackground(() -> rebuildWithOwn(self, wanted, places, given), more -> {
-                if (equals(fetches.get(request.request()))) {
-                    rebuilt.putAll(more);
-                    giveUp();
-                }
-            });
-        }
-
-        private void giveUp() {
-            open.cancel();
-            end();
         }
 
         void onAnswer(NodeId sender, StripePieces answer) {

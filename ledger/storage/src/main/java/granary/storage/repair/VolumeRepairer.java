@@ -4,6 +4,7 @@ import granary.protocol.batch.BatchCode;
 import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
+import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
@@ -30,7 +31,7 @@ import java.util.function.Consumer;
 /**
  * Obtains the pieces that a closed volume lacks, in three ways, each of which gets what the one before has left. A newcomer copies
  * them from its predecessor. The {@link StripeFetcher} rebuilds them in bulk. What remains is fetched singly and for as long as
- * it takes, once its certificate has shown that it exists.
+ * it takes, once its certificate has shown that it exists. If only its path is lost here, the {@link UnprovenFetcher} races that fetch.
  */
 public final class VolumeRepairer implements PieceSource {
     /** One request for many pieces asks each storage node for about so many bytes. */
@@ -48,6 +49,7 @@ public final class VolumeRepairer implements PieceSource {
     private final PieceCopier copier;
     private final StripeFetcher stripes;
     private final PieceFetcher fetcher;
+    private final UnprovenFetcher unproven;
 
     /** Those who wait for each batch that is being copied or fetched singly. Ordering may have named it twice. */
     private final Map<Hash, List<Consumer<Optional<RebuiltPiece>>>> copying = new HashMap<>();
@@ -71,18 +73,21 @@ public final class VolumeRepairer implements PieceSource {
         copier = new PieceCopier(identity, host);
         stripes = new StripeFetcher(identity, host);
         fetcher = PieceFetcher.forRepair(identity.verifier(), host);
+        unproven = new UnprovenFetcher(identity, host);
     }
 
     public void enter(NodeIdentity next) {
         identity = next;
         copier.enter(next);
         stripes.enter(next);
+        unproven.enter(next);
         fetcher.enter(next.verifier());
     }
 
     public void connected(Peer peer) {
         copier.connected(peer);
         stripes.connected(peer);
+        unproven.connected(peer);
         fetcher.connected(peer);
     }
 
@@ -94,6 +99,7 @@ public final class VolumeRepairer implements PieceSource {
 
     public void onPieces(NodeId sender, StorageMessage.StripePieces pieces) {
         stripes.receive(sender, pieces);
+        unproven.receive(sender, pieces);
     }
 
     @Override
@@ -117,6 +123,7 @@ public final class VolumeRepairer implements PieceSource {
         fetching.clear();
         copier.cancelAll();
         stripes.cancelAll();
+        unproven.cancelAll();
         fetcher.cancelAll();
     }
 
@@ -134,17 +141,23 @@ public final class VolumeRepairer implements PieceSource {
 
     private void fetch(Wanted wanted, Consumer<Optional<RebuiltPiece>> done) {
         CertifiedBatch batch = wanted.block().certificate().certified().get(wanted.place());
-        whenAffordable(
-                batch.header().length(),
-                false,
-                () -> fetcher.fetch(batch, fetched -> {
-                    NodeIdentity self = identity;
-                    List<Piece> pieces = fetched.stream().map(Verified::value).toList();
-                    calls.host()
-                            .workers()
-                            .runInBackground(
-                                    () -> Optional.of(RebuiltPiece.from(self, batch.signedHeader(), pieces)), done);
-                }));
+        whenAffordable(batch.header().length(), false, () -> {
+            if (wanted.unproven() != null) {
+                unproven.fetch(batch.header(), wanted.unproven(), piece -> {
+                    fetcher.cancel(batch.id());
+                    done.accept(Optional.of(piece));
+                });
+            }
+            fetcher.fetch(batch, fetched -> {
+                unproven.cancel(batch.id());
+                NodeIdentity self = identity;
+                List<Piece> pieces = fetched.stream().map(Verified::value).toList();
+                calls.host()
+                        .workers()
+                        .runInBackground(
+                                () -> Optional.of(RebuiltPiece.from(self, batch.signedHeader(), pieces)), done);
+            });
+        });
     }
 
     private void whenAffordable(int bytes, boolean inBulk, Runnable begin) {
@@ -226,16 +239,15 @@ public final class VolumeRepairer implements PieceSource {
                 then.run();
             }
             while (!unasked.isEmpty()) {
-                var run = new ArrayList<Wanted>();
+                var run = new ArrayList<SignedHeader>();
                 int answerBytes = 0;
                 int batchBytes = 0;
                 while (!unasked.isEmpty()
                         && answerBytes < ANSWER_BYTES
                         && run.size() < StorageMessage.StripeRequest.MAX_BATCHES) {
-                    run.add(unasked.remove());
-                    BatchHeader header = run.getLast().signedHeader().header();
-                    answerBytes += PATH_BYTES + code.pieceLength(header);
-                    batchBytes += Math.max(header.length(), code.piecesNeeded() * PATH_BYTES);
+                    run.add(unasked.remove().signedHeader());
+                    answerBytes += PATH_BYTES + code.pieceLength(run.getLast().header());
+                    batchBytes += Math.max(run.getLast().header().length(), code.piecesNeeded() * PATH_BYTES);
                 }
                 open++;
                 whenAffordable(

@@ -156,6 +156,10 @@ public final class PieceServer {
                 }
             }
         }
+        if (own.isEmpty() && request.unproven() != null) {
+            packed.unprovenAt(request.unproven(), request.batches().getFirst().batch())
+                    .ifPresent(piece -> own.put(0, piece));
+        }
         return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes + packed.costBytes());
     }
 

@@ -143,7 +143,8 @@ final class Recording implements Observer {
         messages.addAll(List.of(
                 new StorageMessage.LaneSuspended(),
                 new StorageMessage.LaneShared(3),
-                new StorageMessage.StripeRequest(1, List.of(last(StorageMessage.PieceRequest.class))),
+                new StorageMessage.StripeRequest(
+                        1, List.of(last(StorageMessage.PieceRequest.class)), new StorageMessage.PackPlace(1, 1, 1)),
                 new StorageMessage.StripePieces(
                         1,
                         new TreeMap<>(Map.of(0, last(StorageMessage.Store.class).piece())),

@@ -2,13 +2,15 @@ package granary.testbed.scenario.volumes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.protocol.message.StorageMessage.StripePieces;
+import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.ImmutableFiles.Name;
 import granary.storage.pack.Packs;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimFiles;
+import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
 import granary.testbed.sim.SimWorld;
-import granary.testkit.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +45,6 @@ class LostProofsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4})
-    @KnownBug(value = "B2560", failsWith = "the proof files are mended", controls = 2)
     void soundPacksMendTheirProofFiles(int damaged) {
         Map<Name, SimFiles.Contents> before = node.disk().copy().files();
 
@@ -54,8 +55,9 @@ class LostProofsTest {
     }
 
     /** The pack's checksums hold, and no path is left to show that its pieces are false. */
-    @Test
-    void aFalsePieceWithoutItsPathIsNotKept() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aFalsePieceWithoutItsPathIsNotKept(int damaged) {
         Map<Name, SimFiles.Contents> before = node.disk().copy().files();
         byte[] altered = before.get(PACK).bytes().array().clone();
         int headBytes = Integer.BYTES + ByteBuffer.wrap(altered).getInt(altered.length - Integer.BYTES);
@@ -63,10 +65,52 @@ class LostProofsTest {
         node.markFaulty();
         files.tamper(PACK, altered);
 
-        loseProofs(3);
+        loseProofs(damaged);
 
         demandMended(before);
         assertThat(node.monitor().metric("alarm.wrong_file")).isZero();
+    }
+
+    /** The first tries find nobody, and no other volume is there to make the build give way. */
+    @Test
+    void holdersThatCouldNotReachEachOtherTryAgain() {
+        Map<Name, SimFiles.Contents> before = node.disk().copy().files();
+        SimNetwork.Rule apart = world.links().drop(sent -> sent.carries(StripePieces.class));
+        holders.forEach(SimNode::crash);
+        holders.forEach(holder -> holder.disk().files().remove(PROOFS));
+        holders.forEach(SimNode::start);
+        world.runFor(30_000);
+        assertThat(holders).noneMatch(SimNode::isReady);
+
+        apart.lift();
+
+        demandMended(before);
+        packing.demandHistoryWith(node);
+    }
+
+    /** A release that does not know the place's field skips it, and answers only with a proven piece. */
+    @Test
+    void onePeerThatIgnoresThePlaceIsEnoughIfItHasItsProofs() {
+        Map<Name, SimFiles.Contents> before = node.disk().copy().files();
+        world.links()
+                .rewrite(sent -> sent.message() instanceof StripeRequest request
+                        ? new StripeRequest(request.request(), request.batches())
+                        : sent.message());
+
+        loseProofs(3);
+
+        demandMended(before);
+    }
+
+    @Test
+    void twoSoundPacksMendAllFourHolders() {
+        Map<Name, SimFiles.Contents> before = node.disk().copy().files();
+        holders.subList(0, 2).forEach(holder -> holder.disk().files().remove(PACK));
+
+        loseProofs(4);
+
+        demandMended(before);
+        packing.demandHistoryWith(node);
     }
 
     private void loseProofs(int damaged) {
