@@ -24,3 +24,4 @@ Each file came back byte for byte, and the audit passed. So it did with one hold
 
 **Wrong guesses.** The test first passed without the fix. It did so with no restart, and with one just after the damage. Probably the holders' caches served the pieces in the first case, and the databases had them back in the second.
 A holder that was given another's pack seemed stuck after 85 s. It keeps a wrong file on purpose, and its status says so. Once that was moved away, both files were back in 2 s.
+While its proof file is missing too, the status at times omits that advice, as in one of four runs. By reading, each report of the missing file clears the verdict until the next build looks again.
