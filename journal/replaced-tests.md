@@ -1465,3 +1465,8 @@ To find more such races, tests were run with a preloaded library that stops each
 
 Under those stalls `InterbankIT` failed once: `openWithoutPaying` expected 202 from a request with `wait=2`, and got 503. By reading, that is `unanswered`, the right answer if nothing was sent in the time.
 Six places halt ordering and need a request to be on its way. They now repeat it up to four times while it is `unanswered`, and still demand the 202. No wait has changed.
+
+## A message on a link that gives way
+
+Under the stalls `LinksTest.nodesLinkAndLinkAgainAfterARestart` failed once. Its log shows both ends dialling at once. One link then gives way, by design, and the test's only message went with it.
+The test now sends again each time that it is told of a new link, as machines do, and at no other time.

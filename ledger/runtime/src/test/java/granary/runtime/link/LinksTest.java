@@ -16,6 +16,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Seat;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Progress;
+import granary.protocol.message.Message;
 import granary.protocol.message.OperatorMessage.Roots;
 import granary.protocol.port.Network;
 import granary.runtime.Loopback;
@@ -41,16 +42,25 @@ class LinksTest extends LinksFixture {
         Probe orderer = net.start(ORDERER).nextIncarnation();
         Loopback.Node store = net.start(STORE);
         assertThat(orderer.nextConnected()).isEqualTo(STORE);
-        orderer.send(STORE, new Progress(1));
-        assertThat(store.nextIncarnation().nextReceived()).isEqualTo(new Received(ORDERER, new Progress(1)));
+        assertThat(deliver(orderer, STORE, new Progress(1), store.nextIncarnation()))
+                .isEqualTo(new Received(ORDERER, new Progress(1)));
 
         store.host().close();
         assertThat(Probe.next(orderer.disconnected)).isEqualTo(STORE);
         Probe restarted = net.start(STORE).nextIncarnation();
         assertThat(restarted.nextConnected()).isEqualTo(ORDERER);
-        restarted.send(ORDERER, new Progress(2));
 
-        assertThat(orderer.nextReceived()).isEqualTo(new Received(STORE, new Progress(2)));
+        assertThat(deliver(restarted, ORDERER, new Progress(2), orderer))
+                .isEqualTo(new Received(STORE, new Progress(2)));
+    }
+
+    /** If both ends dial at once, one link gives way and loses what it carried. A machine sends again when it hears of the other. */
+    private static Received deliver(Probe sender, NodeId to, Message message, Probe receiver) {
+        do {
+            sender.send(to, message);
+            Loopback.await(() -> !receiver.received.isEmpty() || !sender.connected.isEmpty());
+        } while (receiver.received.isEmpty() && to.equals(sender.nextConnected()));
+        return receiver.nextReceived();
     }
 
     @Test
