@@ -14,6 +14,7 @@ import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
+import granary.protocol.chain.BlockHeader;
 import granary.protocol.charter.Charter;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
@@ -24,6 +25,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Role;
+import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
@@ -438,6 +440,24 @@ public final class ExecutionNode implements NodeMachine {
             host.monitor().count("alarm.outvoted", 1);
             halt("a quorum of executors signed another root at height " + theirs.height());
             LOG.error("Their state root is {}.", theirs.stateRoot());
+        }
+
+        /**
+         * Release 0.2.0 kept no block log, so its executors restart below what they have signed, and only orderers had the blocks between.
+         * In a later epoch the disk may hold attestations of blocks that a recovery gave up.
+         */
+        @Override
+        public Optional<Signed<Attestation>> strandedAttestation(long height) {
+            boolean isStranded = replica != null
+                    && height > replica.height()
+                    && identity.epoch().number() == Epoch.FIRST_EPOCH
+                    && chain.awaitsPlanWithout(replica.height() + 1);
+            return isStranded ? archive.blocks().attestationAt(height) : Optional.empty();
+        }
+
+        @Override
+        public void skipLogTo(BlockHeader sealed) {
+            chain.skipTo(sealed);
         }
 
         @Override

@@ -87,8 +87,16 @@ public final class RecoveryPlanner {
                         answers.values().stream().flatMap(own -> Stream.of(0L, own.firstKey(), own.lastKey())),
                         searchedHeights().stream())
                 .distinct()
-                .filter(height -> !probes.getOrDefault(height, Map.of()).containsKey(executor));
+                .filter(height -> !hasAnswered(executor, height));
         return Stream.concat(Stream.of(Long.MAX_VALUE), wanted).toList();
+    }
+
+    /** An answer from below a height is out of date once its executor has reached that height. */
+    private boolean hasAnswered(NodeId executor, long height) {
+        Reported answer = probes.getOrDefault(height, Map.of()).get(executor);
+        return answer != null
+                && (baseOf(answer).height() >= height
+                        || Objects.requireNonNull(answers.get(executor)).lastKey() < height);
     }
 
     public void onNonce(NodeId seat, Hash nonce) {
