@@ -208,12 +208,13 @@ public final class StateSyncClient {
                 stop();
             }
             case Refilling() -> {
-                if (isFarBehind() || archive.gap().isClosed()) {
+                if (isFarBehind() || isStranded() || archive.gap().isClosed()) {
                     stop();
                 }
             }
             case FillingIndex() -> {
                 if (!isNearTip()
+                        || isStranded()
                         || index.held().missing() == 0
                         || !archive.gap().isClosed()
                         || listener.awaitsFiling()) {
@@ -303,6 +304,7 @@ public final class StateSyncClient {
                 .isPresent();
     }
 
+    /** Whether only a peer's checkpoint can take this node further before the members' plan. */
     private boolean isStranded() {
         return listener.strandedAttestation(listener.height() + 1).isPresent();
     }
