@@ -1,23 +1,41 @@
 # B2501: no recovery keeps the checkpoints of upgraded executors once the chain is lost
 
-**Open.** Found by independent testing of the operator's tools, by a model.
+**Open.** It is fixed where n − f executors had reached the checkpoint. Found by independent testing of the operator's tools, by a model.
 
-## How it shows
+## How it showed
 
 Under 0.2.0 only orderers kept the chain. If all their copies are lost before an executor has fetched it, the executors have only checkpoints, mostly of different heights.
-`recovery stop --force` lists those heights and makes no plan. With `--without` it can make one that gives them up.
+`recovery stop --force` listed those heights and made no plan.
 
 ## Cause
 
 More than f executors must name a plan's base, or one liar could choose it. The others cannot reach the highest checkpoint's block without the blocks between.
 
-## What was tried
+## A wrong guess
 
-Since [B2500](B2500-a-forced-plan-ignored-a-running-executor.md), a checkpoint that n − f executors share can be the base.
-A base on one executor's word would need another proof, such as the seal of its checkpoint, in the plan and in every executor's check of it. That change of the protocol was not attempted.
+The first idea was to put the seal of one executor's checkpoint in the plan. But a checkpoint has no seal. It has the block's finalization, and the root is only its holder's word.
 
-A backup of one orderer's data from the upgrade's stop has the missing blocks.
+## What is fixed
 
-## Test
+Every executor, even of 0.2.0, keeps its own attestations on disk, also above its checkpoint. An executor is *stranded* if members have stopped it in the first epoch, it has adopted no plan, and its log lacks the next block that it once ran.
 
-`RecoveryTest.aPlanCanBeForcedOnTheHighestCheckpointThoughNobodyHasTheChain` is marked as a known bug.
+- It answers requests for those attestations from the disk, so the holder of a higher checkpoint can seal that.
+- It takes a snapshot under such a seal, but only of a state that it has itself signed. So neither a liar nor retired keys can give it a false one.
+- Its log skips to that block before the snapshot is adopted, so it refuses any lower plan from then on, even after a restart.
+
+The planner also asks an executor again about a height that it has reached since it answered. No message, plan or stored format has changed, nor has any check of a plan.
+
+On real processes, 0.2.0 settled 20,348 transfers and stopped with checkpoints at 7,992, 8,009, 8,045 and 8,051. The plan began above 8,051, the balances were right, and new transfers were saved, also after a kill of all nodes.
+
+## What is left
+
+- An executor that never signed the checkpoint does not take it: it was wiped, lagged, or lost that write with the power. If more than f are such, there is still no plan. Letting them believe the seal would drop the guard against retired keys, since no orderer can say which epoch is the present one. If at most f signed it, no rule can tell it from a lie.
+- Blocks above the checkpoint are lost, as is a checkpoint whose block has no finalization of its own.
+- A holder that is not exactly at the base cannot follow over the lost blocks. It signs again once it can jump to the end of a volume, which takes up to 8,192 idle blocks, or 2.3 hours. Reads work meanwhile. A jump after a timeout was rejected, since orderers refill slowly after ordinary recoveries too.
+- No node is `ready` again, since the older blocks stay missing, and they cannot be audited.
+
+A backup of one orderer's data from the upgrade's stop avoids all of this.
+
+## Tests
+
+`RecoveryWithoutTheChainTest` covers the fix. `RecoveryTest.aPlanCanBeForcedOnTheHighestCheckpointThoughNobodyHasTheChain`, in which only one executor keeps its disk, is still marked as a known bug.
