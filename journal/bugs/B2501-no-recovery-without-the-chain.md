@@ -33,6 +33,7 @@ On real processes, 0.2.0 settled 20,348 transfers and stopped with checkpoints a
 - Blocks above the checkpoint are lost, as is a checkpoint whose block has no finalization of its own.
 - A holder that is not exactly at the base cannot follow over the lost blocks. It signs again once it can jump to the end of a volume, which takes up to 8,192 idle blocks, or 2.3 hours. Reads work meanwhile. A jump after a timeout was rejected, since orderers refill slowly after ordinary recoveries too.
 - No node is `ready` again, since the older blocks stay missing, and they cannot be audited.
+- By reading only: a liar that offers the highest seal and serves none of it may hold this up. And if a higher checkpoint comes back when a lower plan is half adopted, those that regain it refuse that plan. If more than f have adopted and more than f refuse, no plan is left: see [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md).
 
 A backup of one orderer's data from the upgrade's stop avoids all of this.
 
