@@ -28,6 +28,23 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
     /** No plan is made for this long, so that late nodes answer, and the stopped logs take every final block that any node has. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /**
+     * Why a plan should not be given out.
+     *
+     * @param adopters how many of the executors have adopted its block
+     * @param spare how many executors a plan can do without
+     */
+    record Objection(String why, int adopters, int spare) {
+        String withAdvice() {
+            return why
+                    + (adopters <= spare
+                            ? ". Draft a new stop. If its plan does the same, it repeats one that some executors have adopted:"
+                                    + " name those with 'recovery stop --without'. Only if your receipts show a lie, or the loss cannot be avoided, give 'recovery enact' --without"
+                            : ". Too many have adopted this one to be left out, so no new stop can give another."
+                                    + " Read docs/recovery.md before you accept the loss with 'recovery enact' --without");
+        }
+    }
+
     /** Stops the executors, and makes a plan from the nodes' answers. Returns nothing if the epoch has ended without it. */
     public Optional<RecoveryPlan> stop(RecoveryDraft draft, boolean mayForce, Set<NodeId> ignored)
             throws TimeoutException {
@@ -43,7 +60,7 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                     Instant.now().isAfter(patienceEnds) || Instant.now().isAfter(deadline);
             Optional<RecoveryPlan> plan = hasWaited ? planner.plan(mayForce) : Optional.empty();
             if (plan.isPresent()) {
-                objectionTo(draft, plan.get(), ignored).ifPresent(this::warn);
+                objectionTo(draft, plan.get(), ignored).map(Objection::why).ifPresent(this::warn);
                 return plan;
             }
             String lack = planner.lack()
@@ -66,14 +83,11 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
      * A forced plan is given to nobody while an executor that is not ignored objects. */
     public Optional<String> enact(RecoveryDraft draft, Set<NodeId> ignored) throws TimeoutException {
         RecoveryPlan plan = Objects.requireNonNull(draft.plan());
-        Optional<String> objection = hasEnded(draft) ? Optional.empty() : objectionTo(draft, plan, ignored);
+        Optional<Objection> objection = hasEnded(draft) ? Optional.empty() : objectionTo(draft, plan, ignored);
         if (objection.isPresent() && plan.isForced() && !hasEnded(draft)) {
-            return objection.map(
-                    why -> why
-                            + ". Draft a new stop. If its plan does the same, it repeats one that some executors have adopted:"
-                            + " name those with 'recovery stop --without'. Only if your receipts show a lie, or the loss cannot be avoided, give 'recovery enact' --without");
+            return objection.map(Objection::withAdvice);
         }
-        objection.ifPresent(this::warn);
+        objection.map(Objection::why).ifPresent(this::warn);
         Committee executors = draft.epoch().execution();
         var answers = new PlanAnswers(executors.faults(), plan.adoption().round());
         while (!hasEnded(draft)) {
@@ -96,18 +110,26 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
     }
 
     /** Asks each executor for its highest confirmed block, and names those that the plan gives up. Warns of a forced plan's silent ones. */
-    private Optional<String> objectionTo(RecoveryDraft draft, RecoveryPlan plan, Set<NodeId> ignored) {
-        List<NodeId> asked = draft.epoch().execution().seated().stream()
+    private Optional<Objection> objectionTo(RecoveryDraft draft, RecoveryPlan plan, Set<NodeId> ignored) {
+        Committee executors = draft.epoch().execution();
+        List<NodeId> asked = executors.seated().stream()
                 .filter(node -> !ignored.contains(node))
                 .toList();
         Duration time = plan.isForced() ? PATIENCE : ANSWER_TIME;
         var adopters = new TreeSet<NodeId>();
+        var boundToPlan = new TreeSet<NodeId>();
         var confirmed = new TreeMap<NodeId, BlockHeader>();
         awaitAll(asked.stream()
                 .map(node -> operator.report(node, draft.stop(), 0, time).thenApply(answer -> () -> {
                     confirmed.put(node, answer.report().statement().base());
                     if (answer.report().statement().adoptedRound() > 0) {
                         adopters.add(node);
+                    }
+                    if (answer.report()
+                            .statement()
+                            .adopted()
+                            .equals(plan.adoption().block().digest())) {
+                        boundToPlan.add(node);
                     }
                 })));
         List<NodeId> silent =
@@ -121,7 +143,9 @@ public record RecoverySteps(OperatorClient operator, Instant deadline, Consumer<
                 .map(said -> "block %d of %s".formatted(said.getValue().height(), said.getKey()))
                 .reduce((some, more) -> some + ", " + more)
                 .map("the plan gives up what an executor says is confirmed: "::concat)
-                .map(why -> adopters.isEmpty() ? why : why + ". A plan has been adopted by " + adopters);
+                .map(why -> adopters.isEmpty() ? why : why + ". A plan has been adopted by " + adopters)
+                .map(why -> new Objection(
+                        why, boundToPlan.size(), executors.seated().size() - executors.liveQuorum()));
     }
 
     private void warn(String why) {

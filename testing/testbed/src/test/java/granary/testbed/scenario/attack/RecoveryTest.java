@@ -333,6 +333,29 @@ class RecoveryTest {
         assertThat(new SimRecovery(world, 1).carryOut(true).height()).isGreaterThan(savedHeight);
     }
 
+    @ParameterizedTest(name = "{0} adopters")
+    @ValueSource(ints = {1, 2})
+    @KnownBug(value = "B2620", failsWith = "a plan that keeps the saved block", controls = 1)
+    void aHalfAdoptedForcedPlanGivesWayToAnExecutorThatComesBackWithMore(int adopters) {
+        world.runFor(2000);
+        ledger.execution().getLast().crash();
+        wipeOrdering();
+        ledger.execution().subList(0, 3).forEach(SimNode::wipe);
+        var first = new SimRecovery(world, 1);
+        first.submit(first.demandPlan(true), executors.subList(0, adopters));
+        world.runFor(1000);
+        ledger.start();
+        if (adopters <= world.epoch().execution().faults()) {
+            ledger.execution().subList(0, adopters).forEach(SimNode::crash);
+        }
+
+        Optional<RecoveryPlan> plan = new SimRecovery(world, 2).gather(true);
+
+        assertThat(plan.filter(made -> made.adoption().block().height() > savedHeight))
+                .as("a plan that keeps the saved block")
+                .isPresent();
+    }
+
     @Test
     void lostLogsCountOnlyByForceAndTakeTheChainFromTheirPeers() {
         wipeOrdering();
