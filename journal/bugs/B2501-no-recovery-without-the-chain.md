@@ -39,4 +39,4 @@ A backup of one orderer's data from the upgrade's stop avoids all of this.
 
 ## Tests
 
-`RecoveryWithoutTheChainTest` covers the fix. `RecoveryTest.aPlanCanBeForcedOnTheHighestCheckpointThoughNobodyHasTheChain`, in which only one executor keeps its disk, is still marked as a known bug.
+`RecoveryWithoutTheChainTest` covers the fix, and its three cases fail without it. `RecoveryTest.aPlanCanBeForcedOnTheHighestCheckpointThoughNobodyHasTheChain`, in which only one executor keeps its disk, is still marked as a known bug.

@@ -8,4 +8,5 @@ One executor adopted a forced plan while the only one with a saved transfer was 
 
 The planner could prefer a plan that keeps every claim. That was not tried: an adopted plan may already have a handover, so it changes the argument for safety.
 
-**Test.** `ForcedPlanIT` demands the advice. The list of adopters and the dropped warning have no test, and nobody has tested this change independently.
+**Test.** `ForcedPlanIT` demands the advice, and was seen to fail with the fix taken out. The list of adopters and the dropped warning have no test.
+Independent testing found that the advice works for one adopter of four, but not for two: see [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md).
