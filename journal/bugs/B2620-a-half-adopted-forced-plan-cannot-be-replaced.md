@@ -23,7 +23,7 @@ The tester once kept the transfer by wiping one adopter and leaving out the othe
 
 ## What has changed
 
-When too many have adopted the plan, `enact` says so, and no longer advises a new stop. `RecoveryStepsTest` checks that.
+When too many have adopted the plan, `enact` says so, and no longer advises a new stop. `RecoveryStepsTest` checks that. A rerun of the case on real processes gave the new advice, and the same loss.
 
 ## Test
 
