@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,12 +99,16 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
     /** A client that dials only one layer would never hear of an epoch that replaced all of it while the links were down. */
     void learnFrom(HostedClient<?> other) {
         if (other.clientKey.equals(clientKey)) {
-            incarnation.execute(() -> {
-                if (outermost != null) {
-                    outermost.offer(other.directory());
-                }
-            });
+            offer(other::directory);
         }
+    }
+
+    void offer(Supplier<Directory> verified) {
+        incarnation.execute(() -> {
+            if (outermost != null) {
+                outermost.offer(verified.get());
+            }
+        });
     }
 
     void begin(Predicate<NodeId> dialed, Function<Host, M> factory, Runnable learnt) {

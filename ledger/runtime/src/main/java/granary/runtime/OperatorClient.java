@@ -85,6 +85,11 @@ public final class OperatorClient implements AutoCloseable {
         return requester.directory();
     }
 
+    /** Tells the client of a directory that a client on another runtime has verified. */
+    public void offer(Directory verified) {
+        requester.offer(() -> verified);
+    }
+
     /** Whether a node has named a directory that the client has yet to fetch. */
     public CompletableFuture<Boolean> awaitsNews(Duration timeout) {
         var answer = new CompletableFuture<Boolean>();

@@ -206,6 +206,11 @@ public final class LocalNetwork implements AutoCloseable {
         return roster.directory();
     }
 
+    /** Takes a directory that a client has verified, if it is of a later epoch. */
+    public void learn(Directory verified) {
+        roster.takeIfLater(verified);
+    }
+
     /** The newest epoch that is known in this folder. */
     public Epoch epoch() {
         return directory().epoch();

@@ -52,6 +52,12 @@ final class LocalRoster {
         }
     }
 
+    synchronized void takeIfLater(Directory verified) {
+        if (verified.epoch().number() > directory.epoch().number()) {
+            directory = verified;
+        }
+    }
+
     /** Also writes the file that every node and client of the folder reads as it starts. */
     synchronized void publish(Directory other) {
         learn(other);

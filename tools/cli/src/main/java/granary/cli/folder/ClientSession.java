@@ -15,11 +15,13 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.membership.Directory;
 import granary.protocol.register.LeafRange;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.SetupException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -256,6 +258,7 @@ public final class ClientSession implements AutoCloseable {
 
     @Override
     public void close() {
+        ledger.learn(newestSource().directory());
         keyLogs.values().forEach(PaymentKeys::close);
         runtime.close();
     }
@@ -320,8 +323,20 @@ public final class ClientSession implements AutoCloseable {
         return Stream.concat(Stream.ofNullable(nearby), Stream.ofNullable(everywhere));
     }
 
+    /** No client can be made in an epoch whose version this release lacks, and a sent transaction must still get its answer. */
+    private synchronized DirectorySource newestSource() {
+        DirectorySource known = ledger.directorySource();
+        Directory newest = clients()
+                .map(GranaryClient::directory)
+                .filter(learnt -> ProtocolVersions.obstacleIn(learnt.epoch()).isEmpty())
+                .reduce(
+                        known.directory(),
+                        (one, other) -> other.epoch().number() > one.epoch().number() ? other : one);
+        return new DirectorySource(newest, known.file(), known.contacts());
+    }
+
     private GranaryClient connect(Predicate<NodeId> dialed) {
-        var client = GranaryClient.connect(runtime, ledger.directorySource(), member, ledger.clientKey(member), dialed);
+        var client = GranaryClient.connect(runtime, newestSource(), member, ledger.clientKey(member), dialed);
         client.raiseFloor(latestSeen());
         return client;
     }

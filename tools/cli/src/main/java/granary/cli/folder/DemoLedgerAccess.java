@@ -101,6 +101,11 @@ public record DemoLedgerAccess(LocalNetwork network) implements LedgerAccess {
     }
 
     @Override
+    public void learn(Directory verified) {
+        network.learn(verified);
+    }
+
+    @Override
     public void close() {
         network.close();
     }

@@ -57,6 +57,9 @@ public sealed interface LedgerAccess extends AutoCloseable permits DemoLedgerAcc
     /** The newest directory that this folder, or its operator's client, knows of. */
     Directory directory();
 
+    /** Takes what one of the command's clients has verified, so that no later one starts from an ended epoch. */
+    void learn(Directory verified);
+
     default Epoch epoch() {
         return directory().epoch();
     }

@@ -48,8 +48,8 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     private final MemberFolder folder;
     private final Genesis genesis;
-    private final DirectorySource known;
     private final int self;
+    private volatile DirectorySource known;
     private @Nullable ClientRuntime runtime;
     private @Nullable OperatorClient operator;
 
@@ -102,6 +102,16 @@ final class MemberLedgerAccess implements LedgerAccess {
     @Override
     public DirectorySource directorySource() {
         return new DirectorySource(directory(), known.file(), known.contacts());
+    }
+
+    @Override
+    public void learn(Directory verified) {
+        if (verified.epoch().number() > epoch().number()) {
+            known = new DirectorySource(verified, known.file(), known.contacts());
+            if (operator != null) {
+                operator.offer(verified);
+            }
+        }
     }
 
     @Override
@@ -201,7 +211,11 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     @Override
     public Directory directory() {
-        return operator == null ? known.directory() : operator.directory();
+        return operator == null
+                        || operator.directory().epoch().number()
+                                < known.directory().epoch().number()
+                ? known.directory()
+                : operator.directory();
     }
 
     private List<NodeReport> ask(Predicate<Peer> wanted, Duration timeout) {

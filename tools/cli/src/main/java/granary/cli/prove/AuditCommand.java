@@ -98,11 +98,15 @@ public final class AuditCommand extends BaseCommand implements Callable<Integer>
             if (!recallOwnKeys(audit, start, ledger, timeout)) {
                 return refuse("the executors prove OTHER payment keys than the checkpoint has");
             }
-            return report(
-                    audit.run(end.stream().mapToLong(Attestation::height).findFirst(), this::progress),
-                    start,
-                    end,
-                    ledger);
+            Audit.Report report =
+                    audit.run(end.stream().mapToLong(Attestation::height).findFirst(), this::progress);
+            if (audit.mayHaveReplayedFalseBlocks(end)) {
+                String problem =
+                        "the audit began in an epoch that has ended, and replayed other blocks than the executors signed for. Run it again";
+                common.print(Map.of("error", problem), "unknown: " + problem + ".");
+                return ExitCode.UNKNOWN;
+            }
+            return report(report, start, end, ledger);
         }
     }
 

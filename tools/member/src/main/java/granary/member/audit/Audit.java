@@ -2,6 +2,7 @@ package granary.member.audit;
 
 import granary.client.NodeQueries;
 import granary.member.audit.AuditReplay.Replayed;
+import granary.member.charter.NewestDirectory;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.ProtocolVersions;
@@ -14,6 +15,7 @@ import granary.runtime.HostedClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,8 @@ public final class Audit implements AutoCloseable {
     private final HostedClient<AuditReplay> replay;
     private final RootComparison comparison;
     private final KeyReuseFinder keys = new KeyReuseFinder();
+    private final NodeQueries nodes;
+    private final long firstEpoch;
     private final Duration timeout;
     private final Attestation first;
     private Attestation last;
@@ -63,12 +67,14 @@ public final class Audit implements AutoCloseable {
         Verifier verifier = nodes.verifier();
         ProtocolVersions.require(verifier.epoch());
 
+        this.nodes = nodes;
+        firstEpoch = verifier.epoch().number();
         this.timeout = timeout;
         first = start.head().attestation();
         last = first;
         comparison = new RootComparison(nodes);
         replay = runtime.host(
-                DirectorySource.of(nodes.operator().directory()),
+                DirectorySource.of(nodes.operator().directory().with(verifier)),
                 clientKey,
                 node -> node.layer() != Layer.EXECUTION,
                 host -> start.replay(verifier.in(host.membership().epoch()), host, replayed::add));
@@ -117,6 +123,20 @@ public final class Audit implements AutoCloseable {
                 throw new TimeoutException("waited " + timeout.toSeconds() + " s for " + ask(AuditReplay::waitingFor));
             }
         }
+    }
+
+    /**
+     * Whether the blocks that were replayed may be what is false. They are not the executors', or do not lead to that end,
+     * and the epoch in which the audit began has ended, so retired keys may have finalized them, or a recovery given them up.
+     */
+    public boolean mayHaveReplayedFalseBlocks(Optional<Attestation> end) {
+        if (!comparison.sawAnotherBlock()
+                && end.stream().allMatch(known -> known.block().equals(last.block()))) {
+            return false;
+        }
+        var _ = NewestDirectory.askedOf(nodes.operator(), timeout);
+        return nodes.verifier().epoch().number() > firstEpoch
+                || replay.directory().epoch().number() > firstEpoch;
     }
 
     @Override

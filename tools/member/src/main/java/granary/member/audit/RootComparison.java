@@ -52,6 +52,7 @@ public final class RootComparison {
     private final Set<NodeId> silent = ConcurrentHashMap.newKeySet();
 
     private List<Tally> tallies = List.of();
+    private volatile boolean sawAnotherBlock;
 
     RootComparison(NodeQueries nodes) {
         this.nodes = nodes;
@@ -59,6 +60,11 @@ public final class RootComparison {
 
     List<Tally> tallies() {
         return tallies;
+    }
+
+    /** Whether an executor has signed for another block than the one that was replayed at its height. */
+    boolean sawAnotherBlock() {
+        return sawAnotherBlock;
     }
 
     /** Whether more than f executors have signed something else at that height. This counts in no tally. */
@@ -92,7 +98,11 @@ public final class RootComparison {
         Consumer<Verdict<Signed<Attestation>>> count = verdict -> {
             if (verdict instanceof Verified<Signed<Attestation>> root) {
                 Attestation signed = root.value().statement();
-                tally.updateAndGet(sum -> sum.with(signed, replayed.get((int) (signed.height() - first))));
+                Attestation own = replayed.get((int) (signed.height() - first));
+                if (!signed.block().equals(own.block())) {
+                    sawAnotherBlock = true;
+                }
+                tally.updateAndGet(sum -> sum.with(signed, own));
             } else {
                 tally.updateAndGet(Tally::unanswered);
             }
