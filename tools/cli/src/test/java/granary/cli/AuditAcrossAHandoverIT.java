@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Retired keys can feed a false chain to any client that lacks their epoch's handover. */
-@Slow
+@Slow(seconds = 60)
 @Timeout(900)
 class AuditAcrossAHandoverIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
