@@ -2,6 +2,7 @@ package granary.custody;
 
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_EC_POINT;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_EXTRACTABLE;
+import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_ID;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_SENSITIVE;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKK_EC_EDWARDS;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKM_EC_EDWARDS_KEY_PAIR_GEN;
@@ -28,6 +29,7 @@ final class HsmKey implements StoredKey {
     private static final byte[] ED25519 = HexFormat.of().parseHex("06032b6570");
 
     private static final int ID_BYTES = 16;
+    private static final int MAX_SHARING_A_LABEL = 256;
     private static final Duration GENERATION_TIMEOUT = Duration.ofMinutes(1);
 
     private final Pkcs11Uri uri;
@@ -105,10 +107,25 @@ final class HsmKey implements StoredKey {
     private long handleIn(Login login) throws TokenException {
         Long handle = login.handles().get(this);
         if (handle == null) {
-            handle = find(login.session(), uri, AttributeVector.newPrivateKey(CKK_EC_EDWARDS));
+            handle = find(login.session(), exactUri(login.session()), AttributeVector.newPrivateKey(CKK_EC_EDWARDS));
             login.handles().put(this, handle);
         }
         return handle;
+    }
+
+    /** A file may name its key by a label that a later key has come to share. The public half tells them apart. */
+    private Pkcs11Uri exactUri(Session session) throws TokenException {
+        if (uri.bytes("id").isPresent()
+                || matching(session, uri, AttributeVector.newPrivateKey(CKK_EC_EDWARDS)).length < 2) {
+            return uri;
+        }
+        for (long half : matching(session, uri, AttributeVector.newPublicKey(CKK_EC_EDWARDS))) {
+            if (publicKeyAt(session, half).equals(publicKey)) {
+                byte[] id = session.getAttrValues(half, CKA_ID).id();
+                return id == null ? uri : uri.withId(id);
+            }
+        }
+        return uri;
     }
 
     private static PublicKey publicHalf(Session session, Pkcs11Uri uri) throws TokenException {
@@ -117,17 +134,23 @@ final class HsmKey implements StoredKey {
         if (!Boolean.TRUE.equals(secret.sensitive()) || !Boolean.FALSE.equals(secret.extractable())) {
             throw new SetupException("that key can be taken out of " + uri.tokenName() + ". Use one that cannot");
         }
-        byte[] point = session.getAttrValues(
-                        find(session, uri, AttributeVector.newPublicKey(CKK_EC_EDWARDS)), CKA_EC_POINT)
-                .ecPoint();
+        return publicKeyAt(session, find(session, uri, AttributeVector.newPublicKey(CKK_EC_EDWARDS)));
+    }
+
+    private static PublicKey publicKeyAt(Session session, long handle) throws TokenException {
+        byte[] point = session.getAttrValues(handle, CKA_EC_POINT).ecPoint();
         // Some tokens put a header before the point.
         return PublicKey.of(Arrays.copyOfRange(point, Math.max(0, point.length - PublicKey.BYTES), point.length));
     }
 
-    private static long find(Session session, Pkcs11Uri uri, AttributeVector half) throws TokenException {
+    private static long[] matching(Session session, Pkcs11Uri uri, AttributeVector half) throws TokenException {
         uri.bytes("id").ifPresent(half::id);
         uri.text("object").ifPresent(half::label);
-        long[] found = session.findObjectsSingle(half, 2);
+        return session.findObjectsSingle(half, MAX_SHARING_A_LABEL);
+    }
+
+    private static long find(Session session, Pkcs11Uri uri, AttributeVector half) throws TokenException {
+        long[] found = matching(session, uri, half);
         if (found.length != 1) {
             throw new TokenException(
                     found.length == 0

@@ -12,6 +12,7 @@ import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -43,7 +44,7 @@ record TlsIdentity(KeyStore store, Instant expires) {
         try {
             PrivateKey key = KeyFactory.getInstance(own.getPublicKey().getAlgorithm())
                     .generatePrivate(new PKCS8EncodedKeySpec(keyBytes(files.key())));
-            requirePair(key, own);
+            requirePair(key, own, files.key());
             KeyStore store = KeyStore.getInstance("PKCS12");
             store.load(null, null);
             store.setKeyEntry("gateway", key, new char[0], chain.toArray(X509Certificate[]::new));
@@ -105,7 +106,8 @@ record TlsIdentity(KeyStore store, Instant expires) {
         }
     }
 
-    private static void requirePair(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+    private static void requirePair(PrivateKey key, X509Certificate certificate, Path keyFile)
+            throws GeneralSecurityException {
         Signature signature = Signature.getInstance(
                 switch (key.getAlgorithm()) {
                     case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
@@ -114,7 +116,15 @@ record TlsIdentity(KeyStore store, Instant expires) {
                 });
         signature.initSign(key);
         signature.update(certificate.getEncoded());
-        byte[] signed = signature.sign();
+        byte[] signed;
+        try {
+            signed = signature.sign();
+        } catch (SignatureException e) {
+            throw new SetupException(
+                    "Java cannot sign with the TLS key %s (%s). Use RSA, or the curve P-256, P-384 or P-521"
+                            .formatted(keyFile, e.getMessage()),
+                    e);
+        }
         signature.initVerify(certificate.getPublicKey());
         signature.update(certificate.getEncoded());
         if (!signature.verify(signed)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.member.node.HostAndPort;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,7 +13,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.AlgorithmParameters;
+import java.security.KeyFactory;
 import java.security.KeyStore;
+import java.security.spec.ECGenParameterSpec;
+import java.security.spec.ECParameterSpec;
+import java.security.spec.ECPrivateKeySpec;
 import java.util.Base64;
 import java.util.List;
 import javax.net.ssl.SSLContext;
@@ -63,6 +69,21 @@ class GatewayTlsTest extends SilentLedgerFixture {
         assertThatThrownBy(() -> restartWith("reading = \"yes\"")).hasMessageContaining("line 1");
         Files.setPosixFilePermissions(dir.resolve("own.key"), PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(() -> restartWith(SETTINGS)).hasMessageContaining("chmod");
+    }
+
+    /** B2648. */
+    @Test
+    void aKeyOnACurveThatJavaLacksIsRefusedForThatReason() throws Exception {
+        certify("own", "EC");
+        AlgorithmParameters curve = AlgorithmParameters.getInstance("EC");
+        curve.init(new ECGenParameterSpec("brainpoolP256r1"));
+        var key = new ECPrivateKeySpec(BigInteger.TWO, curve.getParameterSpec(ECParameterSpec.class));
+        writePem(
+                "own.key",
+                "PRIVATE KEY",
+                KeyFactory.getInstance("EC").generatePrivate(key).getEncoded());
+
+        assertThatThrownBy(() -> restartWith(SETTINGS)).hasMessageContainingAll("brainpoolP256r1", "P-256");
     }
 
     @Test

@@ -476,6 +476,29 @@ class FollowIT extends GatewayFixture {
                 .containsExactly("t");
     }
 
+    /** B2647. The triggers make the job lose its first race, and then take its grants away, as a restore does. */
+    @Test
+    void aFollowerThatHasWonNoRaceTakesARestoreForAnOutage() throws SQLException {
+        postgres.query("postgres", "CREATE DATABASE outrun");
+        String catchUp = "follow " + postgres.url("outrun") + " --member 33 --catch-up";
+        terminal.run("%s", catchUp).done();
+        postgres.query("outrun", """
+            CREATE ROLE slow LOGIN;
+            GRANT ALL ON granary_feeds, granary_entries TO slow;
+            CREATE FUNCTION lose() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+            CREATE TRIGGER lose BEFORE UPDATE ON granary_feeds FOR EACH ROW EXECUTE FUNCTION lose();
+            CREATE FUNCTION restore() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql
+                AS 'BEGIN REVOKE ALL ON granary_feeds, granary_entries FROM slow; RETURN NULL; END';
+            CREATE TRIGGER restore AFTER INSERT ON granary_entries FOR EACH STATEMENT EXECUTE FUNCTION restore()
+            """);
+        gateway.signed(TRANSFERS, transfer(32, 33, "1")).ok();
+        String asSlow = catchUp.replace("user=granary", "user=slow");
+
+        terminal.run("%s", asSlow).wasStoppedInDoubt("permission denied");
+
+        terminal.run("%s", asSlow).wasBadInput("The role needs");
+    }
+
     @Test
     void mistakesAreToldFromOutages() throws SQLException {
         postgres.query("postgres", "CREATE DATABASE forms");

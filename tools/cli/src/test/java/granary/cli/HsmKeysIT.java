@@ -12,6 +12,8 @@ import granary.custody.KeyLockedException;
 import granary.custody.KeyProtection;
 import granary.custody.Pkcs11Uri;
 import granary.custody.StoredKey;
+import granary.localnet.LocalNetwork;
+import granary.localnet.NetworkPlan;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.GenesisFile;
@@ -217,6 +219,34 @@ class HsmKeysIT {
         assertThatThrownBy(key::check)
                 .isInstanceOf(SignerUnavailableException.class)
                 .hasMessageContaining("is not one of the key");
+    }
+
+    /** B2646. */
+    @Test
+    void aMembersLabelNeverStandsForItsOldKeyAlone() throws IOException {
+        Terminal member;
+        try (LocalNetwork network = LocalNetwork.create(
+                dir.resolve("network"), new NetworkPlan(NetworkPlan.Size.SMALL, 10, 1, NetworkPlan.Signing.EACH))) {
+            member = Terminal.ofMember(dir.resolve("member"), network, 0);
+        }
+        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label member --id 01");
+
+        member.offline("charter rekey --hsm %s", hsm.uri()).done();
+
+        assertThatThrownBy(() -> KeyFiles.attach(dir.resolve("a.key"), Pkcs11Uri.parse(hsm.uri(";object=member"))))
+                .hasMessageContaining("several of its keys have that name");
+    }
+
+    /** B2646. */
+    @Test
+    void keyThatWasAttachedByItsLabelStillSignsOnceOthersShareThat() {
+        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll --id 01");
+        Path file = dir.resolve("a.key");
+        KeyFiles.attach(file, Pkcs11Uri.parse(hsm.uri(";object=payroll")));
+
+        terminal.offline("key new payroll --hsm %s", hsm.uri()).done();
+
+        assertSigns(KeyFiles.read(file));
     }
 
     private Terminal as(String member) {

@@ -1132,7 +1132,14 @@ class InterbankIT extends GatewayFixture {
         List<Long> settlement = aDayOfPayments("100.00");
         JsonNode drafted = demo().run("netting draft %1$s/scheme.json --out %1$s/first.json", dir)
                 .done();
-        demo().run("netting draft %1$s/scheme.json --out %1$s/second.json", dir).done();
+        demo().run("netting draft %1$s/scheme.json --out %1$s/second.json --reference day-7 --memo late", dir)
+                .done();
+        assertThat(north.terminal
+                        .run("netting sign %1$s/scheme.json %1$s/second.json", dir)
+                        .done()
+                        .toString())
+                .as("the drafter's text, which the bank has signed too (B2645)")
+                .contains("day-7", "late");
         for (String draft : List.of("first", "second")) {
             north.terminal
                     .run("netting sign %1$s/scheme.json %1$s/%2$s.json", dir, draft)

@@ -29,7 +29,7 @@ public final class FeedFollower {
     /** The epoch in which the table was last compared with the ledger, and in which the reader has learnt all that it knows. */
     private long epoch;
 
-    /** Once a page has been stored, or an unfinished table seen, a missing grant or database is no mistake in the URL. */
+    /** Once a write has been permitted, even one that lost a race, or an unfinished table seen, a missing grant or database is no mistake in the URL. */
     private boolean mayBeRestoring;
 
     /**
@@ -162,10 +162,14 @@ public final class FeedFollower {
                     next += FeedPage.FULL) {
                 ahead.add(request(next));
             }
-            if (epoch != client.epoch().number() || !tables.append(page)) {
+            if (epoch != client.epoch().number()) {
                 return false;
             }
+            boolean stored = tables.append(page);
             mayBeRestoring = true;
+            if (!stored) {
+                return false;
+            }
             if (!observer.shouldGoOn(new Position(page.nextCursor(), page.total(), page.completeUntilMillis()))) {
                 return true;
             }

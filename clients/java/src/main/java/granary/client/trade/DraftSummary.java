@@ -106,6 +106,14 @@ public final class DraftSummary {
         return SafeText.ofMemo(body.memo());
     }
 
+    /** Returns the lines that quote the reference and the memo, of which there are none if both are empty. */
+    public List<String> draftersText() {
+        var lines = new ArrayList<String>();
+        section(lines, "Its reference, which every party's statement will show:", fenced(reference()));
+        section(lines, "Its drafter's memo, which changes nothing:", fenced(memo()));
+        return lines;
+    }
+
     /** Returns warnings about keys. An account's keys are the one thing here that an old proof can get wrong. */
     public List<String> cautions() {
         var cautions = new ArrayList<String>();
@@ -136,8 +144,7 @@ public final class DraftSummary {
      */
     public String text() {
         var lines = new ArrayList<>(List.of("Transaction %s of %s".formatted(body.id(), draft.origin())));
-        section(lines, "Its reference, which every party's statement will show:", fenced(reference()));
-        section(lines, "Its drafter's memo, which changes nothing:", fenced(memo()));
+        lines.addAll(draftersText());
         List<String> operations = operations();
         section(
                 lines,

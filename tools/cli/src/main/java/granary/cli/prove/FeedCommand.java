@@ -3,6 +3,7 @@ package granary.cli.prove;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberOption;
+import granary.cli.prove.AccountUnits.Unit;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
@@ -16,7 +17,6 @@ import granary.client.trade.TradeException;
 import granary.protocol.register.Account;
 import granary.protocol.state.Entry;
 import granary.protocol.statement.FeedPage;
-import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,8 +47,6 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
     /** Rows come as they happen, so the columns cannot be fitted to them. */
     private static final String ROW = "%8s  %-23s  %9s  %-8s  %9s  %16s  %18s  %-12s  %s%n";
 
-    private record Unit(AssetId asset, int scale) {}
-
     @Mixin
     MemberOption memberOption;
 
@@ -71,8 +69,6 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
 
     @Mixin
     TimeoutOption timeout;
-
-    private final Map<Long, Unit> units = new HashMap<>();
 
     @Override
     public Integer call() {
@@ -99,12 +95,14 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
         private final LedgerAccess ledger;
         private final ClientSession session;
         private final int member;
+        private final AccountUnits accountUnits;
         private long next = cursor;
 
         Subscriber(LedgerAccess ledger, ClientSession session, int member) {
             this.ledger = ledger;
             this.session = session;
             this.member = member;
+            accountUnits = new AccountUnits(() -> session.epoch().number(), this::proveUnits);
         }
 
         void catchUp(int most) {
@@ -173,34 +171,32 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
                                     "Asset",
                                     "Reference")
                             : "");
-            learnUnits(entries);
+            Map<Long, Unit> units =
+                    accountUnits.of(entries.stream().map(Entry::account).toList());
             for (Entry entry : entries) {
                 Unit unit = Objects.requireNonNull(units.get(entry.account()));
                 EntryJson.putInto(
-                        items.addObject().put("account", entry.account()).put("asset", unit.asset.toString()),
+                        items.addObject()
+                                .put("account", entry.account())
+                                .put("asset", unit.asset().toString()),
                         entry,
-                        unit.scale);
+                        unit.scale());
                 rows.append(ROW.formatted(
                         entry.sequence(),
                         EntryRows.time(entry.timeMillis()),
                         entry.account(),
                         entry.kind(),
                         EntryRows.counterparty(entry),
-                        EntryRows.change(entry.amount(), unit.scale),
-                        Amounts.grouped(entry.balance(), unit.scale),
-                        unit.asset,
+                        EntryRows.change(entry.amount(), unit.scale()),
+                        Amounts.grouped(entry.balance(), unit.scale()),
+                        unit.asset(),
                         SafeText.of(entry.reference())));
             }
             common.print(json, rows.toString());
             next += entries.size();
         }
 
-        /** An account's asset never changes, so each account is looked up once. */
-        private void learnUnits(List<Entry> entries) {
-            List<Long> unknown = entries.stream()
-                    .map(Entry::account)
-                    .filter(account -> !units.containsKey(account))
-                    .toList();
+        private Map<Long, Unit> proveUnits(List<Long> unknown) {
             Map<Long, Account> accounts = session.read(
                             timeout.duration(),
                             (client, left) -> CompletableFuture.supplyAsync(
@@ -208,8 +204,10 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
                     .orElseThrow(() -> new TradeException(
                             TradeException.Reason.UNANSWERED, "no executor proved the entries' accounts in time"));
             ProofBundle proofBundle = session.proofBundle(timeout.deadline());
+            var units = new HashMap<Long, Unit>();
             accounts.forEach((number, account) ->
                     units.put(number, new Unit(account.asset(), proofBundle.scale(account.asset()))));
+            return units;
         }
     }
 }

@@ -12,6 +12,7 @@ import granary.client.interbank.Netting;
 import granary.client.interbank.NettingScheme;
 import granary.client.trade.Amounts;
 import granary.client.trade.Draft;
+import granary.client.trade.DraftSummary;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
@@ -72,11 +73,29 @@ public final class NettingCommand extends BaseCommand {
         }
 
         int report(Netting netting, NettingScheme scheme, ProofBundle proofBundle, String nextStep) {
-            int scale = proofBundle.scale(scheme.asset());
+            return report(JsonNodeFactory.instance.objectNode(), "", netting, scheme, proofBundle, nextStep);
+        }
+
+        /** The drafter's own text comes first, so that it cannot scroll the positions away. */
+        int report(Draft draft, Netting netting, NettingScheme scheme, ProofBundle proofBundle, String nextStep) {
+            DraftSummary summary = DraftSummary.of(draft, Set.of());
+            String quoted = String.join("\n", summary.draftersText()).stripLeading();
             ObjectNode json = JsonNodeFactory.instance
                     .objectNode()
-                    .put("gross", Amounts.format(netting.gross(), scale))
-                    .put("net", Amounts.format(netting.net(), scale));
+                    .put("reference", summary.reference())
+                    .put("memo", summary.memo());
+            return report(json, quoted.isEmpty() ? "" : quoted + "\n\n", netting, scheme, proofBundle, nextStep);
+        }
+
+        private int report(
+                ObjectNode json,
+                String preface,
+                Netting netting,
+                NettingScheme scheme,
+                ProofBundle proofBundle,
+                String nextStep) {
+            int scale = proofBundle.scale(scheme.asset());
+            json.put("gross", Amounts.format(netting.gross(), scale)).put("net", Amounts.format(netting.net(), scale));
             ArrayNode banks = json.putArray("banks");
             var table = new TextTable().setRight(1, 2, 3).row("BANK", "OWES", "IS OWED", "NET");
             netting.positions().forEach((bank, position) -> {
@@ -97,7 +116,7 @@ public final class NettingCommand extends BaseCommand {
                             Amounts.grouped(netting.gross(), scale),
                             Amounts.grouped(netting.net(), scale),
                             scheme.asset());
-            common.print(json, (banks.isEmpty() ? "" : words) + nextStep);
+            common.print(json, preface + (banks.isEmpty() ? "" : words) + nextStep);
             return ExitCode.DONE;
         }
     }
@@ -187,11 +206,12 @@ public final class NettingCommand extends BaseCommand {
             List<Signer> signers =
                     keys.isEmpty() ? draft.signersIn(ledger.wallet()) : new KeyNames(common).signers(keys);
             if (signers.isEmpty()) {
-                return report(netting, scheme, proofBundle, "It needs none of this folder's keys.");
+                return report(draft, netting, scheme, proofBundle, "It needs none of this folder's keys.");
             }
             Draft signed = DraftFiles.sign(draft, signers, file);
             int missing = signed.missing().size();
             return report(
+                    signed,
                     netting,
                     scheme,
                     proofBundle,

@@ -43,7 +43,8 @@ public record KeyRotation(MemberFolder folder) {
                             .formatted(
                                     nextKeyFile(), KeyFiles.read(nextKeyFile()).publicKey()));
         }
-        return KeyFiles.create(nextKeyFile(), protection).publicKey();
+        // The label outlasts the file's name. Under any other, "member" would go on naming only the retired key.
+        return KeyFiles.generate(protection, "member").writeTo(nextKeyFile()).publicKey();
     }
 
     public boolean leadsTo(PublicKey key) {
