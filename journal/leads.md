@@ -60,6 +60,8 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | A bare 500 for `ibans.csv`, a replaced key that only times out, and a draft's date | B2543 to B2545 |
 | `rekey --finish` on a full disk, and the advice of `node fence` | B2502, B2503 |
 | A comma before the amount, and a silent stream | B2571, B2572 |
+| A false notice of a fork after a handover | B2601 |
+| Units in `feed --follow`, a netting's text, an HSM's label, a follower that loses every race, and a TLS curve | B2644 to B2648 |
 
 ## No bug
 
@@ -102,6 +104,9 @@ A lead is a fault that somebody suspected, and did not show. This page says what
 | Orderers and storage nodes sign *ready* whatever their heaps | The runbook has them restarted, and a start sizes the heap by the pending charter too. No flood was run against one that was not restarted | Reading, and one real start |
 | The launcher refuses a winner's newcomer while a rival is pending | It started, took its seat and voted | Two real runs |
 | An executor that is upgraded before its first checkpoint says that its disk was lost | It has kept nothing, and cannot be told from a wiped one | Reading |
+| A holder that was given another's pack does not rebuild its proofs | It keeps a wrong file on purpose, for its operator to move away. Both files were back 2 s after that | Four real runs, and `PacksTest` |
+| A feed's reader waits at a hole in the gateway's index | P33 to P35 held there | Real processes |
+| One lying executor keeps `audit --out` from writing | The audit names it, and a checkpoint would hide the lie from the next: see B2611 | Reading |
 
 ## The seeds
 
@@ -120,10 +125,12 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - 953 of 1,100 payments once had no answer in [the trial of all bounds](all-bounds.md), on a starved machine. Both later runs that passed answered them all.
 - Payments once took 113 s to resume after all of storage had lied. The same lie cost 3 s on `34b7ffae`, and 3 s on `f64c491a`, which recorded it. Each was one run.
 - [The executor that once signed other roots](attempts-on-epochs.md) fits B1021 only if it was slow or its checkpoint late, and neither was recorded. Reading found no other way to diverge, but left out undo.
-- An audit among liars once ended with 1, and [its record is gone](promise-verdicts.md#on-16c4952f-among-liars-and-wrong-clocks).
+- An audit among liars once ended with 1, and [its record is gone](promise-verdicts.md#on-16c4952f-among-liars-and-wrong-clocks). One executor's false root has that effect, rightly, and may have been the cause.
 - `TransfersBesideStateSyncTest` and `ChaosRunTest` give one result for one commit, but an unrelated change of schedule can fail them. The first once took 40.2 MB.
 - Nemesis verifies no short receipt, and chaos runs mix no versions.
 - An edit races a running `pay` of a large file, and may lose. It then says so.
 - Once, 5 s into an epoch, `status` had no address for a newcomer that voted. Once, on starved cores, it called a running ledger stopped.
 - Six nodes were once still running after a script had ended. Nobody found out whether `down` had missed them.
-- After forgeries with retired orderers' keys, the notice of a fork often lingers. By reading, `ForkDetector` may raise a false one after the handover.
+- While a holder has a wrong pack and no proof file, its status at times omits the advice to move the pack away. It also names only the highest such volume.
+- `down` of `936464d3` left running the holders that this release had started in its folder, in three runs of three. The cause was not looked for.
+- `inspect` passes a folder that holds another holder's data. The node then refuses to start.

@@ -1,11 +1,17 @@
 # The promises, checked on real processes
 
-## On `bf46bba2`, the last change of the product
+## On `9777eef2`
+
+The three scripts of B2120 and B2129 that lacked a verdict all find the product right. B2120's `recovery-from-a-fork` had to be adapted.
+Unchanged, it cannot build its fork, which was wrongly put down to a busy machine. Since B2210 its orderers notice that their folders are copies, and the losing branch stays at its first height.
+With their `origin` files deleted, as if whole machines had gone back, they fork, and the recovery succeeds.
+
+## On `bf46bba2`
 
 **The record's check held.** One storm like those [below](#on-16c4952f-among-liars-and-wrong-clocks) ran unattended for five minutes, with 8,241 settled payments, and none of its 75 checks objected.
 
 **Of the 100 scripts that showed B2001 to B2154 at `936464d3`, 97 found the product right, and none showed its bug.** The other 3, of B2120, B2129, gave no verdict before the run was stopped for time.
-On `0bf96ffd` all had ended. Of those, 99 found it right, and B2120's could not build its fork on a busy machine.
+On `0bf96ffd` all had ended. Of those, 99 found it right, and B2120's could not build its fork.
 
 The scripts are not part of the project. Four were first adapted, and a model that did not adapt them found them as strict.
 

@@ -1450,21 +1450,23 @@ Another found that the simulator is no less strict for keeping an honest leaver 
 ## Wrong clocks without the wrapper
 
 `SpoiledRepeatsIT` failed once, since the `faketime` command found the semaphore of a killed process with the same id, and never started the product.
-The test now preloads the same library itself, with the same offsets and assertions. No second reader has checked that.
+The test now preloads the same library itself, with the same offsets and assertions. A second reader found that as strict.
 
 ## A halted node's membership
 
 `EpochLinksTest.aNodeThatCannotSyncItsDirectoryHaltsUntilItCan` failed once in CI, with a null pointer. A node that halts before its first report has no membership to tell, as `Status` says, and the test assumed one.
-It now waits for that too, with the same limit. With a pause of 50 to 800 ms before the first query, the old form failed seven times of seven, and the new one never.
+It now waits for that too, with the same limit. With a pause of 50 to 800 ms before the first query, the old form failed seven times of seven, and the new one never. A second reader found it as strict.
 
 ## Stalled threads
 
 To find more such races, tests were run with a preloaded library that stops each of a JVM's threads at random, for 10 to 500 ms. That test's old form then failed 23 times in 30.
+The unit tests that run in real time had 13 such rounds. The ITs had two, except `BenchIT` and `CampaignIT`, which had none, and four that had one. Only the two races below showed.
 
 ## Requests that must be sent within a short wait
 
 Under those stalls `InterbankIT` failed once: `openWithoutPaying` expected 202 from a request with `wait=2`, and got 503. By reading, that is `unanswered`, the right answer if nothing was sent in the time.
 Six places halt ordering and need a request to be on its way. They now repeat it up to four times while it is `unanswered`, and still demand the 202. No wait has changed.
+A second reader found the old form wrong, and the new one as strict about money. It is easier in timing: a gateway that always needed a second try would pass.
 
 ## A message on a link that gives way
 

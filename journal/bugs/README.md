@@ -573,12 +573,27 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2544](B2544-a-replaced-key-only-timed-out.md) | A Java client whose key was replaced only timed out | fixed |
 | [B2545](B2545-a-slow-clock-made-dead-drafts.md) | A command with a slow clock made drafts that could not run | fixed |
 | [B2546](B2546-a-replaced-key-vouched-for-ever.md) | TypeScript believed a replaced member's key for ever | fixed |
-| [B2560](B2560-damaged-proof-files-strand-a-volume.md) | Damaged proof files strand a volume whose pieces are intact | open |
+| [B2560](B2560-damaged-proof-files-strand-a-volume.md) | Damaged proof files strand a volume whose pieces are intact | fixed |
 | [B2570](B2570-a-relay-kept-a-members-places.md) | A relay at a gone founder's address locked a member out | fixed |
 | [B2571](B2571-a-comma-moved-the-amount.md) | An unquoted comma in a reference moved the amount | fixed |
 | [B2572](B2572-a-stream-was-silent-between-reads.md) | A stream could be silent for more than 15 s | fixed |
 | [B2573](B2573-a-gateway-hid-its-replaced-key.md) | A gateway whose key was replaced blamed the ledger | fixed |
 | [B2574](B2574-replacements-were-gathered-by-the-clock.md) | The benchmark split one amendment in two on a busy machine | fixed |
+| [B2600](B2600-a-moved-amount-in-other-spellings.md) | A moved amount was still paid, in other spellings and with other separators | fixed |
+| [B2601](B2601-retired-keys-raised-a-false-fork-alarm.md) | Retired orderers' keys raised a fork alarm at executors that had the handover | fixed |
+| [B2610](B2610-a-rival-handover-ends-a-client-of-the-same-process.md) | A rival handover ends another client of the same process | fixed |
+| [B2611](B2611-an-audit-forgets-its-handover.md) | An audit forgets its handover, and accuses every honest executor | fixed |
+| [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md) | A forced plan that f + 1 executors have adopted cannot be replaced | open |
+| [B2630](B2630-lost-proof-files-beside-liars.md) | Lost proof files can still strand a volume beside liars | open |
+| [B2640](B2640-retired-keys-lifted-a-tokens-limits.md) | Retired executors' keys lifted a token's limits | fixed |
+| [B2641](B2641-catching-up-lost-every-race.md) | `follow --catch-up` never ended beside a running follower | fixed |
+| [B2642](B2642-a-database-that-could-not-fork.md) | `follow` exited when its database could not fork | fixed |
+| [B2643](B2643-a-missing-entry-passed-for-another-ledgers.md) | `follow` took a missing entry for another ledger's | fixed |
+| [B2644](B2644-feed-kept-its-units-across-epochs.md) | `feed --follow` kept its assets and scales across epochs | fixed |
+| [B2645](B2645-netting-sign-hid-the-drafters-text.md) | `netting sign` did not show the reference and memo that it signed | fixed |
+| [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` named the retired key | fixed |
+| [B2647](B2647-a-losing-follower-exited-in-a-restore.md) | A follower that had lost every race exited during a restore | fixed |
+| [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
 
 ## What the fixes cost together
 

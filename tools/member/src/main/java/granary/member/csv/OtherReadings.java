@@ -2,12 +2,15 @@ package granary.member.csv;
 
 import granary.client.trade.SafeText;
 import granary.protocol.codec.MalformedException;
+import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,7 +28,11 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
             "([1-9][0-9]{0,2}(,[0-9]{2,3}){0,9},[0-9]{3}(\\.[-0-9]*)?(\\p{L}+\\.?)?|([0-9'\u2019]+|[0-9]{1,3}(\\.[0-9]{3}){1,9}),([0-9]{1,2}|-))"
                     + "(-|\\p{Sc}|[A-Z]{3})?");
 
-    private static final Pattern UNIT = Pattern.compile("^(\\p{Sc}|[A-Z]{3})\\h?|\\h?(\\p{Sc}|[A-Z]{3})$");
+    private static final String CURRENCY = Currency.getAvailableCurrencies().stream()
+            .map(Currency::getCurrencyCode)
+            .collect(Collectors.joining("|", "[A-Z]{0,2}\\p{Sc}|(?i:", ")"));
+    private static final Pattern UNIT = Pattern.compile("^([+']|%1$s)\\h?|\\h?(%1$s|[A-Z]{3})$".formatted(CURRENCY));
+    private static final Pattern CENTS = Pattern.compile("[.,][0-9]{2}$");
     private static final Pattern INDIAN_AMOUNT = Pattern.compile("[1-9][0-9]?(,[0-9]{2}){1,9},[0-9]{3}(\\.[0-9]+)?");
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
@@ -116,7 +123,13 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
      */
     void requireUnshifted(CsvRow row, String column, Supplier<String> written) {
         int index = row.columns().indexOf(column);
-        if (index + 1 >= row.cells().size() || !isMarkedNumber(row.cells().get(index + 1))) {
+        if (index < 0 || index + 1 >= row.cells().size()) {
+            return;
+        }
+        String next = UNIT.matcher(row.cells().get(index + 1)).replaceAll("").replaceFirst("(?<=[.,])-$", "00");
+        Optional<Character> mark = markOfCents(row.text(column));
+        // Texts seldom hold the other separators, so there an amount with cents is doubted only beside its like.
+        if (!isMarkedNumber(next) || (row.separator() != ',' && mark.isPresent() && !mark.equals(markOfCents(next)))) {
             return;
         }
         for (int before = 0; before < index; before++) {
@@ -132,11 +145,17 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
     }
 
     /** Whether it has decimals or grouped thousands, in any spelling that an amount may have. */
-    private static boolean isMarkedNumber(String cell) {
-        String number = UNIT.matcher(cell).replaceAll("");
+    private static boolean isMarkedNumber(String number) {
         return !DIGITS.matcher(number).matches()
                 && (SpelledNumbers.isNumber(number)
                         || INDIAN_AMOUNT.matcher(number).matches());
+    }
+
+    private static Optional<Character> markOfCents(String number) {
+        return CENTS.matcher(number)
+                .results()
+                .findFirst()
+                .map(cents -> cents.group().charAt(0));
     }
 
     /** An export may print more decimal places than the asset has, so a usual amount need not be one that could be paid. */

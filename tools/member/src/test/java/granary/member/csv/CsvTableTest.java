@@ -78,6 +78,12 @@ class CsvTableTest {
                 "to,reference,amount,memo\n7,Invoices 12,13,1'500\n",
                 "to,reference,amount,memo\n7,Invoices 12,13,\"1.500,00\"\n",
                 "to,reference,amount,memo\n7,Invoices 12,13,\"1,21,500.00\"\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1500.-\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,1500.00 eur\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,EUR 1500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,US$1500.00\n",
+                "to,reference,amount,memo\n7,Invoices 12,13,+1500.00\n",
+                "to;reference;amount;memo\n7;Tickets 12,10;13,10;1500,00\n",
                 "to;reference;amount;memo\n7;Invoices 12;13;1500,00\n",
                 "to|reference|amount|memo\n7|Invoices 12|13|1500.00\n"
             })
@@ -91,6 +97,12 @@ class CsvTableTest {
                 .containsExactly("7 13.000 a", "7 13.000 ", "7 13.000 c");
         assertThat(read("to;reference;amount;memo\n7;rent;13,50;01.02.2027\n7;hay;13;12 34 56\n"))
                 .containsExactly("7 13.500 rent", "7 13.000 hay");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"13,50;2027.001", "13,50;123 456 789", "13,50;15.01", "13,5;INV 100 200", "13,5;12.5 ton"})
+    void aSpreadsheetsRowIsNotDoubtedForANumberThatIsUnlikeItsAmount(String cells) throws IOException {
+        assertThat(read("to;reference;amount;memo\n7;rent;" + cells + "\n")).containsExactly("7 13.500 rent");
     }
 
     @Test
