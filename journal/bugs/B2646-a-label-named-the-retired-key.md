@@ -1,11 +1,14 @@
-# B2646: after `charter rekey --hsm`, the label `member` named the retired key
+# B2646: after `charter rekey --hsm`, the label `member` names the retired key
 
-**Fixed.** Found by reading the code, by a model, and then shown with SoftHSM.
+**Open.** Found by reading the code, by a model, and then shown with SoftHSM.
 
-**Cause.** A key was labelled after its file, so the new one stayed `member.next`. Whoever replaced a lost file with `key attach` and `object=member` got the retired key.
-The attempt showed a second fault. A file that was attached by its label stopped signing once another key had that label, as after a second change of key.
+**Cause.** A key is labelled after its file, so the new one stays `member.next`. Whoever replaces a lost file with `key attach` and `object=member` gets the retired key, which the nodes refuse.
 
-**Fix.** The new key is labelled `member` too, so `key attach` asks for an id until the retired key is deleted. A file that has only a label picks its key by the public half that it holds, which costs one more search in each session.
-Changing labels in `--finish` was not chosen: it would alter keys that officers have made, in a step that cannot be atomic with the file's. A key that an earlier release labelled `member.next` keeps that label.
+**The fix was undone.** It labelled the new key `member` too, so that `key attach` asked for an id. Independent testing showed that this was worse than the bug.
+An officer's key with that label and no id stopped signing as soon as `charter rekey --hsm` had run. Earlier releases could not sign with any file that had only the label.
 
-**Tests.** `HsmKeysIT.aMembersLabelNeverStandsForItsOldKeyAlone` and `keyThatWasAttachedByItsLabelStillSignsOnceOthersShareThat` both failed without the fix.
+Picking the key by a trial signature would mend the first of those, but not the second. Changing labels in `--finish` would alter keys that officers have made, in a step that cannot be atomic with the file's. Neither was written.
+
+**What is fixed.** A file that was attached by its label stopped signing once another key had that label. It now picks its key by the public half, if both halves have an id. That costs one more search in each session.
+
+**Tests.** `HsmKeysIT.aMembersLabelNeverStandsForItsOldKeyAlone` is marked as a known bug. `keyThatWasAttachedByItsLabelStillSignsOnceOthersShareThat` failed without the part that is fixed.

@@ -17,6 +17,7 @@ import granary.localnet.NetworkPlan;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.GenesisFile;
+import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -221,8 +222,8 @@ class HsmKeysIT {
                 .hasMessageContaining("is not one of the key");
     }
 
-    /** B2646. */
     @Test
+    @KnownBug(value = "B2646", failsWith = "Expecting code to raise a throwable")
     void aMembersLabelNeverStandsForItsOldKeyAlone() throws IOException {
         Terminal member;
         try (LocalNetwork network = LocalNetwork.create(

@@ -43,8 +43,7 @@ public record KeyRotation(MemberFolder folder) {
                             .formatted(
                                     nextKeyFile(), KeyFiles.read(nextKeyFile()).publicKey()));
         }
-        // The label outlasts the file's name. Under any other, "member" would go on naming only the retired key.
-        return KeyFiles.generate(protection, "member").writeTo(nextKeyFile()).publicKey();
+        return KeyFiles.create(nextKeyFile(), protection).publicKey();
     }
 
     public boolean leadsTo(PublicKey key) {

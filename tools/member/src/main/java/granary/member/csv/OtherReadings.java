@@ -6,7 +6,6 @@ import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -32,7 +31,7 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
             .map(Currency::getCurrencyCode)
             .collect(Collectors.joining("|", "[A-Z]{0,2}\\p{Sc}|(?i:", ")"));
     private static final Pattern UNIT = Pattern.compile("^([+']|%1$s)\\h?|\\h?(%1$s|[A-Z]{3})$".formatted(CURRENCY));
-    private static final Pattern CENTS = Pattern.compile("[.,][0-9]{2}$");
+    private static final Pattern CENTS = Pattern.compile("[.,][0-9]{1,2}$");
     private static final Pattern INDIAN_AMOUNT = Pattern.compile("[1-9][0-9]?(,[0-9]{2}){1,9},[0-9]{3}(\\.[0-9]+)?");
     private static final Pattern DIGITS = Pattern.compile("[0-9]+");
     private static final Pattern LAST_ZEROS = Pattern.compile("(?<=[0-9])0{1,30}$");
@@ -127,9 +126,8 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
             return;
         }
         String next = UNIT.matcher(row.cells().get(index + 1)).replaceAll("").replaceFirst("(?<=[.,])-$", "00");
-        Optional<Character> mark = markOfCents(row.text(column));
         // Texts seldom hold the other separators, so there an amount with cents is doubted only beside its like.
-        if (!isMarkedNumber(next) || (row.separator() != ',' && mark.isPresent() && !mark.equals(markOfCents(next)))) {
+        if (!isMarkedNumber(next) || (row.separator() != ',' && hasCents(row.text(column)) && !hasCents(next))) {
             return;
         }
         for (int before = 0; before < index; before++) {
@@ -151,11 +149,8 @@ record OtherReadings(List<String> required, Function<CsvRow, ?> parse) {
                         || INDIAN_AMOUNT.matcher(number).matches());
     }
 
-    private static Optional<Character> markOfCents(String number) {
-        return CENTS.matcher(number)
-                .results()
-                .findFirst()
-                .map(cents -> cents.group().charAt(0));
+    private static boolean hasCents(String number) {
+        return CENTS.matcher(number).find();
     }
 
     /** An export may print more decimal places than the asset has, so a usual amount need not be one that could be paid. */

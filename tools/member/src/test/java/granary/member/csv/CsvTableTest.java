@@ -84,11 +84,19 @@ class CsvTableTest {
                 "to,reference,amount,memo\n7,Invoices 12,13,US$1500.00\n",
                 "to,reference,amount,memo\n7,Invoices 12,13,+1500.00\n",
                 "to;reference;amount;memo\n7;Tickets 12,10;13,10;1500,00\n",
+                "to;reference;amount;memo\n7;Lieferung 14.01;15.01;1500,00\n",
+                "to;reference;amount;memo\n7;Tickets 12,10;13,10;1500,5\n",
                 "to;reference;amount;memo\n7;Invoices 12;13;1500,00\n",
                 "to|reference|amount|memo\n7|Invoices 12|13|1500.00\n"
             })
     void anUnquotedCommaThatMayHaveMovedTheAmountIsRefused(String text) throws IOException {
-        assertThat(read(text)).singleElement().asString().contains("line 2", "may be one cell", "500");
+        assertThat(read(text))
+                .singleElement()
+                .asString()
+                .contains(
+                        "line 2",
+                        "may be one cell",
+                        text.substring(text.lastIndexOf("500")).replaceAll("[\"\n]", ""));
     }
 
     @Test
@@ -100,7 +108,7 @@ class CsvTableTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"13,50;2027.001", "13,50;123 456 789", "13,50;15.01", "13,5;INV 100 200", "13,5;12.5 ton"})
+    @ValueSource(strings = {"13,50;2027.001", "13,50;123 456 789", "13,5;INV 100 200", "13,5;12.5 ton"})
     void aSpreadsheetsRowIsNotDoubtedForANumberThatIsUnlikeItsAmount(String cells) throws IOException {
         assertThat(read("to;reference;amount;memo\n7;rent;" + cells + "\n")).containsExactly("7 13.500 rent");
     }
