@@ -1472,3 +1472,4 @@ A second reader found the old form wrong, and the new one as strict about money.
 
 Under the stalls `LinksTest.nodesLinkAndLinkAgainAfterARestart` failed once. Its log shows both ends dialling at once. One link then gives way, by design, and the test's only message went with it.
 The test now sends again each time that it is told of a new link, as machines do, and at no other time.
+A second reader found that as strict about what is promised, though a few needless changes of link would now pass.
