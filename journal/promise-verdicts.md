@@ -1,5 +1,9 @@
 # The promises, checked on real processes
 
+## On `edbccf15`, which has the last change of the product
+
+**The record's check held.** One storm like those [below](#on-16c4952f-among-liars-and-wrong-clocks) ran for four minutes, with 7,909 settled payments, and none of its 76 checks objected. The bugs' scripts were not run again on this code.
+
 ## On `9777eef2`
 
 The three scripts of B2120 and B2129 that lacked a verdict all find the product right. B2120's `recovery-from-a-fork` had to be adapted.
