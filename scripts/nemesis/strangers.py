@@ -23,7 +23,7 @@ def der(tag, *parts):
 class Stranger:
     def __init__(self, folder, genesis_file):
         genesis = json.loads(genesis_file.read_text())
-        self.folder, self.protocol = folder, f"granary/{genesis['protocol_version']}.2/{genesis['network']}"
+        self.folder, self.protocol = folder, f"granary/2.2/{genesis['network']}"
         folder.mkdir()
         for command in ("req -x509 -newkey ed25519 -nodes -subj /CN=stranger -keyout own.key -out own.crt",
                         "ecparam -name prime256v1 -genkey -noout -out nested.key", "pkey -in nested.key -pubout -outform DER -out nested.der"):

@@ -33,7 +33,9 @@ const STATEMENT_KINDS = {
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;
 
-const NEWEST_PROTOCOL_VERSION = 2;
+/** Epoch 0 signs with this number, whichever version it runs. */
+export const FIRST_PROTOCOL_VERSION = 2;
+export const NEWEST_PROTOCOL_VERSION = 3;
 
 /** Stands where a charter has no key. */
 const NO_KEY = ZERO_HASH;
@@ -80,7 +82,7 @@ export class Epoch {
     const signed = struct({ kind: u8, version: u8, charter: hash, epoch: count, statement: layout });
     return encode(signed, {
       kind: STATEMENT_KINDS[kind],
-      version: this.#terms.version,
+      version: this.number === 0 ? FIRST_PROTOCOL_VERSION : this.#terms.version,
       charter: this.charterHash,
       epoch: this.number,
       statement,

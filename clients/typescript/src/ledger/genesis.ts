@@ -28,10 +28,16 @@ import { verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import type { Committee } from '../crypto/quorum.ts';
 import { holds, wellFormed } from '../errors.ts';
-import { Epoch, followHandovers, RecordLimits, type StatementKind } from './epoch.ts';
+import {
+  Epoch,
+  FIRST_PROTOCOL_VERSION,
+  followHandovers,
+  NEWEST_PROTOCOL_VERSION,
+  RecordLimits,
+  type StatementKind,
+} from './epoch.ts';
 import { Seats } from './handover.ts';
 
-const VERSION = 2;
 const OWN_LANE = -1;
 const STANDARD_VOLUME_BLOCKS = 8192;
 const MAX_RECORDS = 1_000_000_000;
@@ -246,7 +252,10 @@ function checkFounding(founding: Founding): Founding {
   const { capacity, members, timing } = founding;
   const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
   const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
-  wellFormed(founding.version === VERSION, 'it is for another version of the protocol');
+  wellFormed(
+    founding.version >= FIRST_PROTOCOL_VERSION && founding.version <= NEWEST_PROTOCOL_VERSION,
+    'it is for another version of the protocol',
+  );
   wellFormed(founding.createdMillis >= 0, 'the creation time cannot be negative');
   wellFormed(founding.accounts > 0, 'there must be at least one account');
   wellFormed(within(timing.idWindowMillis, 1, DAY_MILLIS), 'the id window must be between 1 ms and a day');

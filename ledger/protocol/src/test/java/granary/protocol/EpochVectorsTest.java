@@ -258,11 +258,13 @@ class EpochVectorsTest {
                 "unproven",
                 "three-members",
                 handover(epoch, opening(epoch, signedByFirst(2, epoch, charter))));
+        Verifier third = enact(VERIFIER, GENESIS.terms().withVersion(3));
+        add("third-version", "1", "", third.handover().orElseThrow());
         add(
                 "next-version",
-                "1",
-                "",
-                enact(VERIFIER, GENESIS.terms().withVersion(3)).handover().orElseThrow());
+                "2",
+                "third-version",
+                enact(third, GENESIS.terms().withVersion(4)).handover().orElseThrow());
         add("over-two-thirds", "2", "three-members", handover(epoch, opening(epoch, signedByFirst(3, epoch, charter))));
     }
 

@@ -280,15 +280,17 @@ public final class Samples {
 
     public static Genesis genesis(String name, int ordering, int storage, int execution) {
         return new Genesis(
-                name,
-                NOW_MILLIS,
-                Timing.STANDARD,
-                List.of(new Member("Prairie Cooperative", key("member:0").publicKey())),
-                List.of(
-                        committee(Layer.ORDERING, ordering),
-                        committee(Layer.STORAGE, storage),
-                        committee(Layer.EXECUTION, execution)),
-                ACCOUNTS.pin());
+                        name,
+                        NOW_MILLIS,
+                        Timing.STANDARD,
+                        List.of(new Member(
+                                "Prairie Cooperative", key("member:0").publicKey())),
+                        List.of(
+                                committee(Layer.ORDERING, ordering),
+                                committee(Layer.STORAGE, storage),
+                                committee(Layer.EXECUTION, execution)),
+                        ACCOUNTS.pin())
+                .atVersion(2);
     }
 
     /** The private key is the name's bytes, padded with zeros. */

@@ -5357,7 +5357,8 @@ var STATEMENT_KINDS = {
   adoption: 19,
   keyVoucher: 20
 };
-var NEWEST_PROTOCOL_VERSION = 2;
+var FIRST_PROTOCOL_VERSION = 2;
+var NEWEST_PROTOCOL_VERSION = 3;
 var NO_KEY = ZERO_HASH;
 var RecordLimits = struct({ accounts: i32, holds: i32 });
 var Epoch = class _Epoch {
@@ -5394,7 +5395,7 @@ var Epoch = class _Epoch {
     const signed = struct({ kind: u8, version: u8, charter: hash, epoch: count, statement: layout });
     return encode(signed, {
       kind: STATEMENT_KINDS[kind],
-      version: this.#terms.version,
+      version: this.number === 0 ? FIRST_PROTOCOL_VERSION : this.#terms.version,
       charter: this.charterHash,
       epoch: this.number,
       statement
@@ -5482,7 +5483,6 @@ function limitsIn({ members, parameters }) {
 }
 
 // src/ledger/genesis.ts
-var VERSION = 2;
 var OWN_LANE = -1;
 var STANDARD_VOLUME_BLOCKS = 8192;
 var MAX_RECORDS = 1e9;
@@ -5660,7 +5660,10 @@ function checkFounding(founding) {
   const { capacity, members, timing } = founding;
   const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
   const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
-  wellFormed(founding.version === VERSION, "it is for another version of the protocol");
+  wellFormed(
+    founding.version >= FIRST_PROTOCOL_VERSION && founding.version <= NEWEST_PROTOCOL_VERSION,
+    "it is for another version of the protocol"
+  );
   wellFormed(founding.createdMillis >= 0, "the creation time cannot be negative");
   wellFormed(founding.accounts > 0, "there must be at least one account");
   wellFormed(within2(timing.idWindowMillis, 1, DAY_MILLIS), "the id window must be between 1 ms and a day");

@@ -74,15 +74,16 @@ public final class Fixture {
                                 .toList()))
                 .toList();
         genesis = new Genesis(
-                "test",
-                START_MILLIS,
-                TIMING,
-                Capacity.standard(members, 4).withLimits(limits),
-                IntStream.range(0, members)
-                        .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
-                        .toList(),
-                committees,
-                opening.pin());
+                        "test",
+                        START_MILLIS,
+                        TIMING,
+                        Capacity.standard(members, 4).withLimits(limits),
+                        IntStream.range(0, members)
+                                .mapToObj(member -> new Member("member " + member, keyOf(-1 - member)))
+                                .toList(),
+                        committees,
+                        opening.pin())
+                .atVersion(2);
     }
 
     static PublicKey keyOf(long account) {

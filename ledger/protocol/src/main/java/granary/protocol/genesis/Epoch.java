@@ -17,9 +17,6 @@ import java.util.stream.Stream;
 
 /** The network as it is during one epoch: what genesis fixed for ever, and that epoch's members, nodes and capacity. */
 public abstract class Epoch {
-    /** The version of every first epoch. It is in the network's hash, so it is frozen, and only a charter brings a later one. */
-    public static final int PROTOCOL_VERSION = 2;
-
     public static final long FIRST_EPOCH = 0;
 
     /** Each epoch has 2⁴⁰ views, so a view names its epoch. */
@@ -275,13 +272,14 @@ public abstract class Epoch {
     }
 
     public byte[] bytesToSign(Signable statement) {
-        Epoch under = statement.statementKind().isOfOneEpoch() ? this : genesis();
-        return bytesToSign(under.version(), under.charterHash(), under.number(), statement);
+        return statement.statementKind().isOfOneEpoch() && number() != FIRST_EPOCH
+                ? bytesToSign(version(), charterHash(), number(), statement)
+                : bytesToSign(ProtocolVersions.FIRST, network(), FIRST_EPOCH, statement);
     }
 
     /** Returns the bytes to sign during the founding of a network, which has no hash yet. */
     public static byte[] bytesToSignBeforeGenesis(Signable statement) {
-        return bytesToSign(PROTOCOL_VERSION, Hash.ZERO, FIRST_EPOCH, statement);
+        return bytesToSign(ProtocolVersions.FIRST, Hash.ZERO, FIRST_EPOCH, statement);
     }
 
     private static byte[] bytesToSign(int version, Hash charter, long epoch, Signable statement) {

@@ -24,7 +24,7 @@ public final class Genesis extends Epoch implements Encodable {
     private final Volumes volumes;
     private final boolean predatesPaymentKeys;
 
-    /** Creates a genesis with the standard capacity. */
+    /** Creates a genesis with the standard capacity. A new ledger starts with the newest version of the protocol. */
     public Genesis(
             String name,
             long createdMillis,
@@ -43,10 +43,21 @@ public final class Genesis extends Epoch implements Encodable {
             List<Member> members,
             List<Committee> committees,
             OpeningAccountsDigest accounts) {
-        this(name, createdMillis, timing, capacity, members, committees, accounts, Volumes.STANDARD, false);
+        this(
+                ProtocolVersions.newest(),
+                name,
+                createdMillis,
+                timing,
+                capacity,
+                members,
+                committees,
+                accounts,
+                Volumes.STANDARD,
+                false);
     }
 
     private Genesis(
+            int version,
             String name,
             long createdMillis,
             Timing timing,
@@ -63,8 +74,7 @@ public final class Genesis extends Epoch implements Encodable {
         capacity.misfit(members.size(), storage()).ifPresent(problem -> {
             throw new MalformedException(problem);
         });
-        terms = new Terms(
-                PROTOCOL_VERSION, members, ordering(), storage(), execution(), capacity, List.of(), Bytes.EMPTY);
+        terms = new Terms(version, members, ordering(), storage(), execution(), capacity, List.of(), Bytes.EMPTY);
         this.predatesPaymentKeys = predatesPaymentKeys;
         this.name = name;
         this.createdMillis = createdMillis;
@@ -81,7 +91,7 @@ public final class Genesis extends Epoch implements Encodable {
 
     @Override
     public int version() {
-        return PROTOCOL_VERSION;
+        return terms.version();
     }
 
     @Override
@@ -117,6 +127,7 @@ public final class Genesis extends Epoch implements Encodable {
     /** Returns this genesis as one that release 0.2 wrote. It names the same network. */
     public Genesis fromBeforePaymentKeys() {
         return new Genesis(
+                version(),
                 name,
                 createdMillis,
                 timing,
@@ -131,6 +142,7 @@ public final class Genesis extends Epoch implements Encodable {
     /** Returns a genesis that differs only in the length of its volumes, and so names another network. */
     public Genesis with(Volumes other) {
         return new Genesis(
+                version(),
                 name,
                 createdMillis,
                 timing,
@@ -139,6 +151,21 @@ public final class Genesis extends Epoch implements Encodable {
                 List.of(ordering(), storage(), execution()),
                 accounts,
                 other,
+                predatesPaymentKeys);
+    }
+
+    /** Returns a genesis that differs only in the version of the protocol that it starts with, and so names another network. */
+    public Genesis atVersion(int other) {
+        return new Genesis(
+                other,
+                name,
+                createdMillis,
+                timing,
+                capacity(),
+                members(),
+                List.of(ordering(), storage(), execution()),
+                accounts,
+                volumes,
                 predatesPaymentKeys);
     }
 
@@ -154,7 +181,16 @@ public final class Genesis extends Epoch implements Encodable {
     /** Returns this same network, with its nodes at other addresses. */
     public Genesis withAddressesOf(List<Committee> moved) {
         var same = new Genesis(
-                name, createdMillis, timing, capacity(), members(), moved, accounts, volumes, predatesPaymentKeys);
+                version(),
+                name,
+                createdMillis,
+                timing,
+                capacity(),
+                members(),
+                moved,
+                accounts,
+                volumes,
+                predatesPaymentKeys);
         MalformedException.require(same.network.equals(network), "more than the nodes' addresses has changed");
         return same;
     }
@@ -186,7 +222,7 @@ public final class Genesis extends Epoch implements Encodable {
 
     @Override
     public void write(LayoutWriter out) {
-        out.u8(PROTOCOL_VERSION).text(name).i64(createdMillis).put(timing);
+        out.u8(version()).text(name).i64(createdMillis).put(timing);
         out.u16(members().size()).each(members());
         out.put(ordering()).put(storage()).put(execution()).put(accounts);
         out.put(capacity());

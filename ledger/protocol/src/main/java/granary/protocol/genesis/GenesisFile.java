@@ -117,7 +117,7 @@ public final class GenesisFile {
             }
             // Another version's file may have other fields, so this comes before any complaint about those.
             JsonNode version = fields.path("protocol_version");
-            if (version.isInt() && version.intValue() != Genesis.PROTOCOL_VERSION) {
+            if (version.isInt() && !isKnown(version.intValue())) {
                 throw new OtherProtocolException(version.intValue());
             }
             JsonNode signatures = fields.remove(SIGNATURES);
@@ -146,7 +146,7 @@ public final class GenesisFile {
         Genesis genesis = signed.genesis();
         Capacity capacity = genesis.capacity();
         var document = new Document(
-                Genesis.PROTOCOL_VERSION,
+                genesis.version(),
                 genesis.network().toString(),
                 genesis.name(),
                 genesis.createdMillis(),
@@ -198,9 +198,12 @@ public final class GenesisFile {
         }
     }
 
+    private static boolean isKnown(int version) {
+        return version >= ProtocolVersions.FIRST && ProtocolVersions.runs(version);
+    }
+
     private static Genesis toGenesis(Document document, Volumes volumes) {
-        MalformedException.require(
-                document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
+        MalformedException.require(isKnown(document.protocolVersion()), "it is for another version of the protocol");
         var genesis = new Genesis(
                         document.name(),
                         document.createdMillis(),
@@ -215,6 +218,7 @@ public final class GenesisFile {
                                 committee(Layer.STORAGE, document.storage()),
                                 committee(Layer.EXECUTION, document.execution())),
                         new OpeningAccountsDigest(document.accounts(), fromHex(document.accountsHash(), Hash::read)))
+                .atVersion(document.protocolVersion())
                 .with(volumes);
         MalformedException.require(
                 genesis.network().toString().equals(document.network()),

@@ -7,8 +7,8 @@ public final class OtherProtocolException extends MalformedException {
     private static final long serialVersionUID = 1L;
 
     OtherProtocolException(int version) {
-        super(("the genesis is for version %d of the protocol, and this release speaks version %d."
+        super(("the genesis is for version %d of the protocol, and this release speaks versions %d to %d."
                         + " Run the release that the network's other members run")
-                .formatted(version, Genesis.PROTOCOL_VERSION));
+                .formatted(version, ProtocolVersions.FIRST, ProtocolVersions.newest()));
     }
 }

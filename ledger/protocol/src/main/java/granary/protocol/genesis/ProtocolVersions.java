@@ -7,7 +7,13 @@ import java.util.Optional;
  * that differs between two of them asks its block's {@link Epoch#version}, and never this class.
  */
 public final class ProtocolVersions {
-    private static final int NEWEST = 2;
+    /** The version of releases 0.2 to 0.4. The name of the links' protocol and all that epoch 0 signs keep this number for ever. */
+    public static final int FIRST = 2;
+
+    /** The version that release 0.5 brought. */
+    public static final int THIRD = 3;
+
+    private static final int NEWEST = 3;
 
     private ProtocolVersions() {}
 

@@ -3,6 +3,7 @@ package granary.runtime.link;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.membership.Roster;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -65,7 +66,7 @@ final class Tls {
     }
 
     static String protocolOf(Epoch epoch) {
-        return "granary/" + Epoch.PROTOCOL_VERSION + "." + REVISION + "/" + epoch.network();
+        return "granary/" + ProtocolVersions.FIRST + "." + REVISION + "/" + epoch.network();
     }
 
     /** All contexts share this. Given the bare key, Netty would encrypt it into a new key store for each, in 9 ms. */

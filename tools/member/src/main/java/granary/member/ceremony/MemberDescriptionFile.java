@@ -9,8 +9,8 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.RecordLimits;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
@@ -54,7 +54,7 @@ public final class MemberDescriptionFile {
         PublicFiles.writeJson(
                 file,
                 new Document(
-                        Genesis.PROTOCOL_VERSION,
+                        ProtocolVersions.newest(),
                         description.network(),
                         description.member().name(),
                         description.member().clientKey().toString(),
@@ -73,7 +73,7 @@ public final class MemberDescriptionFile {
 
     private static MemberDescription proven(Document document) {
         MalformedException.require(
-                document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
+                document.protocolVersion() == ProtocolVersions.newest(), "it is for another version of the protocol");
         var description = new MemberDescription(
                 document.network(),
                 new Member(document.member(), PublicFiles.key(document.memberKey())),

@@ -88,12 +88,12 @@ class AmendmentDraftTest {
     @Test
     void nobodySignsForAVersionThatItsReleaseLacks() {
         AmendmentDraft draft =
-                draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), MemberChange.NONE, OptionalInt.of(3)));
+                draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), MemberChange.NONE, OptionalInt.of(4)));
 
         assertThat(draft.summary().changes())
                 .singleElement()
                 .asString()
-                .startsWith("The protocol goes from version 2 to version 3.");
+                .startsWith("The protocol goes from version 3 to version 4.");
         assertThat(draft.refusal(DEADLINE_MILLIS))
                 .map(AmendmentRefusal::reason)
                 .contains(AmendmentRefusal.Reason.UNSUPPORTED);
