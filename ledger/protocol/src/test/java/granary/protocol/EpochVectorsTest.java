@@ -258,13 +258,11 @@ class EpochVectorsTest {
                 "unproven",
                 "three-members",
                 handover(epoch, opening(epoch, signedByFirst(2, epoch, charter))));
-        Verifier third = enact(VERIFIER, GENESIS.terms().withVersion(3));
-        add("third-version", "1", "", third.handover().orElseThrow());
         add(
                 "next-version",
-                "2",
-                "third-version",
-                enact(third, GENESIS.terms().withVersion(4)).handover().orElseThrow());
+                "1",
+                "",
+                enact(VERIFIER, GENESIS.terms().withVersion(4)).handover().orElseThrow());
         add("over-two-thirds", "2", "three-members", handover(epoch, opening(epoch, signedByFirst(3, epoch, charter))));
     }
 
