@@ -134,4 +134,3 @@ Half an hour of `scripts/fuzz machines` on `34b7ffae` found nothing in 11 millio
 - While a holder has a wrong pack and no proof file, its status at times omits the advice to move the pack away. It also names only the highest such volume.
 - `down` of `936464d3` left running the holders that this release had started in its folder, in three runs of three. The cause was not looked for.
 - `inspect` passes a folder that holds another holder's data. The node then refuses to start.
-- Once, on a starved machine and after kills, B2501's recovery made no plan in 70 s, since one executor had not regained the checkpoint. Two other runs did. "No plan yet" can also name a height that an executor has since left.

@@ -1473,3 +1473,8 @@ A second reader found the old form wrong, and the new one as strict about money.
 Under the stalls `LinksTest.nodesLinkAndLinkAgainAfterARestart` failed once. Its log shows both ends dialling at once. One link then gives way, by design, and the test's only message went with it.
 The test now sends again each time that it is told of a new link, as machines do, and at no other time.
 A second reader found that as strict about what is promised, though a few needless changes of link would now pass.
+
+## Saving before the old chain is fetched
+
+`BlockLogTest` demanded that executors which begin at a checkpoint of 0.2.0 save while they fetch the older chain. [B2501](bugs/B2501-no-recovery-without-the-chain.md)'s second fix reverses that rule.
+The test now demands that they save nothing until they have the chain, and then save the same transfer. `RecoveryWithoutTheChainTest` went with the code that it tested.

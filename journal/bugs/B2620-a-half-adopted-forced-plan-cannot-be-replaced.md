@@ -1,6 +1,6 @@
 # B2620: a forced plan that f + 1 executors have adopted cannot be replaced
 
-**Open.** Only the advice is mended. Found on real processes by independent testing of [B2504](B2504-a-half-adopted-plan-made-the-advice-loop.md)'s fix, by a model. It takes more faults than the limits allow.
+**Fixed as far as it can be.** The plan still cannot be replaced, but what it gives up is kept and can be listed. Found on real processes by independent testing of [B2504](B2504-a-half-adopted-plan-made-the-advice-loop.md)'s fix, by a model. It takes more faults than the limits allow.
 
 ## How it shows
 
@@ -25,6 +25,21 @@ The tester once kept the transfer by wiping one adopter and leaving out the othe
 
 When too many have adopted the plan, `enact` says so, and no longer advises a new stop. `RecoveryStepsTest` checks that. A rerun of the case on real processes gave the new advice, and the same loss.
 
-## Test
+## What is kept
 
-`RecoveryTest.aHalfAdoptedForcedPlanGivesWayToAnExecutorThatComesBackWithMore` is marked as a known bug. With one adopter it passes.
+A forced recovery cannot always keep a block, but it need not destroy one. Two things did.
+
+- An executor that had confirmed a block above the base halted, and its status told the operator to empty its data.
+- An executor that had died just after it signed the block did not even halt. Its log notes a confirmation only with its next sync, so it took the block for unconfirmed, and ran the new branch over its results.
+
+Now an executor compares each recovery's opening block with its own record of that height, at its start and at each handover (`GivenUpBlocks`). If they differ it halts, and
+`recovery given-up` lists every result from there on. No halted executor advises emptying its data any more.
+
+The list has ids and outcomes, and no amounts, since executors keep no transactions. A member finds those by the id in its own receipts.
+The command does not ask the ledger what has become of each, because a keyed payment may since have paid under another id. Repeating the request is the one safe test.
+
+An executor that took a snapshot above the base, and had yet to fetch the record of the opening block's height, still halts by its log. The command finds nothing on that one.
+
+## Tests
+
+`RecoveryTest.anExecutorKeepsWhatAForcedPlanGaveUp` has both cases, and `ForcedPlanIT` runs the command. They replace the known bug's test, which demanded a plan that cannot be made safely.

@@ -558,7 +558,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2471](B2471-outvoted-by-retired-keys.md) | An executor that retired keys had outvoted stayed halted after the handover | fixed |
 | [B2472](B2472-an-overtaken-plan-called-enacted.md) | `recovery enact` ended with 0 for a plan that another had overtaken | fixed |
 | [B2500](B2500-a-forced-plan-ignored-a-running-executor.md) | A forced plan ignored a running executor, and lost a saved transfer | fixed |
-| [B2501](B2501-no-recovery-without-the-chain.md) | No recovery keeps the checkpoints of upgraded executors once the chain is lost | open |
+| [B2501](B2501-no-recovery-without-the-chain.md) | No recovery keeps the checkpoints of upgraded executors once the chain is lost | fixed |
 | [B2502](B2502-rekey-failed-after-it-had-replaced-the-key.md) | `charter rekey --finish` said "bad input" after it had replaced the key | fixed |
 | [B2503](B2503-fence-said-to-delete-a-mark.md) | `node fence` said to delete a restored executor's mark | fixed |
 | [B2504](B2504-a-half-adopted-plan-made-the-advice-loop.md) | After a half-adopted forced plan, the advice went in a circle | fixed |
@@ -583,7 +583,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2601](B2601-retired-keys-raised-a-false-fork-alarm.md) | Retired orderers' keys raised a fork alarm at executors that had the handover | fixed |
 | [B2610](B2610-a-rival-handover-ends-a-client-of-the-same-process.md) | A rival handover ends another client of the same process | fixed |
 | [B2611](B2611-an-audit-forgets-its-handover.md) | An audit forgets its handover, and accuses every honest executor | fixed |
-| [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md) | A forced plan that f + 1 executors have adopted cannot be replaced | open |
+| [B2620](B2620-a-half-adopted-forced-plan-cannot-be-replaced.md) | A forced plan that f + 1 executors have adopted cannot be replaced | fixed as far as it can be |
 | [B2630](B2630-lost-proof-files-beside-liars.md) | Lost proof files can still strand a volume beside liars | open |
 | [B2640](B2640-retired-keys-lifted-a-tokens-limits.md) | Retired executors' keys lifted a token's limits | fixed |
 | [B2641](B2641-catching-up-lost-every-race.md) | `follow --catch-up` never ended beside a running follower | fixed |

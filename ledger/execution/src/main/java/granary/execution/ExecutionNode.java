@@ -1,6 +1,7 @@
 package granary.execution;
 
 import granary.execution.archive.Archive;
+import granary.execution.archive.GivenUpBlocks;
 import granary.execution.attest.Attestor;
 import granary.execution.catchup.HistoryRepair;
 import granary.execution.catchup.StateSyncClient;
@@ -14,7 +15,6 @@ import granary.execution.ledger.history.SealedHead;
 import granary.execution.serve.EarlyWatches;
 import granary.execution.serve.OperatorRequestHandler;
 import granary.execution.supply.ExecutionQueue;
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.charter.Charter;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.evidence.store.EvidenceStore;
@@ -25,7 +25,6 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Role;
-import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
@@ -188,6 +187,7 @@ public final class ExecutionNode implements NodeMachine {
                     .warn(
                             "its disk was lost or is old, or its mark is gone. It recovers from its peers; check the disk");
         }
+        haltIfGivenUp();
         chain.start();
         history.start();
         load();
@@ -228,6 +228,7 @@ public final class ExecutionNode implements NodeMachine {
             LOG.warn("The epoch in which this executor halted has ended, so it loads its ledger again.");
             archive.afterWritten(this::load);
         }
+        haltIfGivenUp();
         // This comes last, because it lets the ledger run on.
         chain.enter(next);
     }
@@ -343,11 +344,21 @@ public final class ExecutionNode implements NodeMachine {
         });
     }
 
+    private void haltIfGivenUp() {
+        GivenUpBlocks.in(archive.blocks(), identity.verifier()).ifPresent(lost -> {
+            host.monitor().count("alarm.outvoted", 1);
+            halt(
+                    "a forced recovery has given up the blocks that it ran from height %d on, which 'granary recovery given-up' lists"
+                            .formatted(lost.firstHeight()));
+        });
+    }
+
     private void halt(String reason) {
         if (haltedBecause != null) {
             return;
         }
-        haltedBecause = reason + "; stop this node, empty its data folder, and start it again";
+        haltedBecause =
+                reason + "; stop this node, move its data folder aside and keep it, and start the node on an empty one";
         resumesInNextEpoch = replica != null;
         LOG.error("Halted: {}.", haltedBecause);
         stopLedger();
@@ -440,24 +451,6 @@ public final class ExecutionNode implements NodeMachine {
             host.monitor().count("alarm.outvoted", 1);
             halt("a quorum of executors signed another root at height " + theirs.height());
             LOG.error("Their state root is {}.", theirs.stateRoot());
-        }
-
-        /**
-         * Release 0.2.0 kept no block log, so its executors restart below what they have signed, and only orderers had the blocks between.
-         * In a later epoch the disk may hold attestations of blocks that a recovery gave up.
-         */
-        @Override
-        public Optional<Signed<Attestation>> strandedAttestation(long height) {
-            boolean isStranded = replica != null
-                    && height > replica.height()
-                    && identity.epoch().number() == Epoch.FIRST_EPOCH
-                    && chain.awaitsPlanWithout(replica.height() + 1);
-            return isStranded ? archive.blocks().attestationAt(height) : Optional.empty();
-        }
-
-        @Override
-        public void skipLogTo(BlockHeader sealed) {
-            chain.skipTo(sealed);
         }
 
         @Override

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Slow(seconds = 90)
 @Timeout(900)
 class ForcedPlanIT {
-    /** B2500. */
+    /** B2500 and B2620. */
     @Test
     void aForcedPlanIsNotEnactedAgainstAnExecutorThatHasComeBackWithMore(@TempDir Path dir) throws Exception {
         try (var ledger = new OldLedger(dir)) {
@@ -53,7 +53,27 @@ class ForcedPlanIT {
                         .contains("execution:3", "'recovery stop --without'", "'recovery enact' --without");
                 assertThat(planned.err()).contains("WARNING: [execution:3] gave no report");
                 granary.offline("recovery enact %s --without execution:3", plan).done();
+
+                while (!network.status(List.of(intact), Duration.ofSeconds(2))
+                        .getFirst()
+                        .detail()
+                        .contains("given-up")) {
+                    var _ = network.awaitReady(List.of(intact), Duration.ofMillis(200));
+                }
+                network.killAll();
             }
+
+            Path list = dir.resolve("given-up.csv");
+            assertThat(granary.offline("recovery given-up execution:0 --out %s", list)
+                            .json(ExitCode.DONE)
+                            .get("transactions")
+                            .asInt())
+                    .isZero();
+            int given = granary.offline("recovery given-up execution:3 --out %s", list)
+                    .json(ExitCode.DONE)
+                    .get("transactions")
+                    .asInt();
+            assertThat(Files.readAllLines(list)).hasSize(given + 1).anyMatch(row -> row.endsWith(",settled"));
         }
     }
 

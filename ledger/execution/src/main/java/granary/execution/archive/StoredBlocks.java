@@ -185,12 +185,6 @@ public final class StoredBlocks {
         }
     }
 
-    /** Returns what this node has signed for that height, in any epoch. */
-    public Optional<Signed<Attestation>> attestationAt(long height) {
-        return LostRowsException.unlessLost(() -> find(ArchiveTable.ATTESTATION.key(height), Attestation::readSigned))
-                .flatMap(Function.identity());
-    }
-
     private <T> List<T> rowsFrom(ArchiveTable table, long height, int limit, Function<LayoutReader, T> read) {
         return disk.scan(table.key(height), table.key(Long.MAX_VALUE), limit).stream()
                 .map(entry -> entry.decode(read))

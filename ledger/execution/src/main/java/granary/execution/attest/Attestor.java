@@ -44,9 +44,6 @@ public final class Attestor {
 
         /** A quorum, and so at least one honest executor, signed this attestation, which differs from this node's. */
         void outvoted(Attestation theirs);
-
-        /** Returns what this node signed before its restart, for a block that it cannot run again. */
-        Optional<Signed<Attestation>> strandedAttestation(long height);
     }
 
     private final Host host;
@@ -131,9 +128,7 @@ public final class Attestor {
 
     public void resend(Peer asker, long wantedHeight) {
         AttestationTally tally = tallies.get(wantedHeight);
-        Signed<Attestation> signed = tally == null || tally.own == null
-                ? listener.strandedAttestation(wantedHeight).orElse(null)
-                : tally.own.signed();
+        Signed<Attestation> signed = tally == null || tally.own == null ? null : tally.own.signed();
         if (signed != null && host.network().hasRoom(asker)) {
             host.network().send(asker, new ExecutionMessage.Attested(signed));
         }

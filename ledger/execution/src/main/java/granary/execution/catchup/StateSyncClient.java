@@ -3,16 +3,13 @@ package granary.execution.catchup;
 import granary.execution.archive.Archive;
 import granary.execution.index.EntryIndex;
 import granary.execution.ledger.history.HistoryFrontier;
-import granary.protocol.chain.BlockHeader;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.genesis.Signed;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.ChunkAnswer;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.state.Attestation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -56,12 +53,6 @@ public final class StateSyncClient {
         /** Whether older history must wait until what has been fetched is filed. */
         boolean awaitsFiling();
 
-        /** Returns what this node signed before its restart, for a block that it cannot run again. */
-        Optional<Signed<Attestation>> strandedAttestation(long height);
-
-        /** The block log must go on from this sealed block. */
-        void skipLogTo(BlockHeader sealed);
-
         /** Stops the ledger, changes the checkpoint, and restarts from it once the change is durable. */
         void restartAfter(Consumer<Runnable> change);
     }
@@ -80,7 +71,7 @@ public final class StateSyncClient {
      * work is done or given up, or when the node halts.
      *
      * <ul>
-     *   <li>{@code Idle} to {@code Surveying}, when it is far behind or stranded. It asks its peers for their latest seals.
+     *   <li>{@code Idle} to {@code Surveying}, when it is far behind. It asks its peers for their latest seals.
      *   <li>{@code Surveying} to {@code Downloading}, when the best offer is far enough ahead.
      *   <li>{@code Downloading} to {@code Downloaded}, when the snapshot is complete and still ahead. The ledger then
      *       restarts from it.
@@ -194,7 +185,7 @@ public final class StateSyncClient {
 
     /** This method is called only while a ledger is running. */
     public void tick() {
-        if (lagBlocks() <= limits.lagBlocks / 2 && !isStranded()) {
+        if (lagBlocks() <= limits.lagBlocks / 2) {
             resetAllowances();
         }
         switch (phase) {
@@ -208,13 +199,12 @@ public final class StateSyncClient {
                 stop();
             }
             case Refilling() -> {
-                if (isFarBehind() || isStranded() || archive.gap().isClosed()) {
+                if (isFarBehind() || archive.gap().isClosed()) {
                     stop();
                 }
             }
             case FillingIndex() -> {
                 if (!isNearTip()
-                        || isStranded()
                         || index.held().missing() == 0
                         || !archive.gap().isClosed()
                         || listener.awaitsFiling()) {
@@ -257,7 +247,7 @@ public final class StateSyncClient {
     }
 
     private void chooseWork() {
-        if ((isFarBehind() && listener.isInPresentEpoch()) || isStranded()) {
+        if (isFarBehind() && listener.isInPresentEpoch()) {
             var survey = new Surveying(host.clock().steadyMillis(), new ArrayList<>());
             enter(survey);
             fetcher.survey(
@@ -277,54 +267,27 @@ public final class StateSyncClient {
 
     /**
      * A Byzantine peer can offer an old seal, but not a false one. So this node waits for more than f offers, if it
-     * can, and takes the highest. A stranded node waits for all, since only one peer may have the highest.
+     * can, and takes the highest.
      */
     private void considerOffers(Surveying survey) {
         Committee executors = identity.epoch().execution();
-        if ((survey.offers.size() > executors.faults() && !isStranded())
+        if (survey.offers.size() > executors.faults()
                 || host.clock().steadyMillis() - survey.startedMillis > offerWaitMillis) {
             if (survey.offers.size() <= executors.faults()) {
                 offerWaitMillis = Math.min(2 * offerWaitMillis, MAX_OFFER_WAIT_MILLIS);
             }
             survey.offers.stream()
-                    .filter(offer -> isFarAhead(offer) || hasSigned(offer))
                     .max(Comparator.comparingLong(offer -> offer.sealed().height()))
+                    .filter(offer -> offer.sealed().height() - listener.height() > limits.lagBlocks / 2)
                     .ifPresentOrElse(this::download, this::stop);
         }
-    }
-
-    private boolean isFarAhead(SnapshotDownload.Offer offer) {
-        return listener.isInPresentEpoch() && offer.sealed().height() - listener.height() > limits.lagBlocks / 2;
-    }
-
-    /** A state that this node has itself signed is true, whichever keys have retired, so it needs no word from the orderers. */
-    private boolean hasSigned(SnapshotDownload.Offer offer) {
-        return listener.strandedAttestation(offer.sealed().height())
-                .filter(own -> own.statement().equals(offer.sealed().seal().attestation()))
-                .isPresent();
-    }
-
-    /** Whether only a peer's checkpoint can take this node further before the members' plan. */
-    private boolean isStranded() {
-        return listener.strandedAttestation(listener.height() + 1).isPresent();
     }
 
     private void download(SnapshotDownload.Offer offer) {
         var download = new SnapshotDownload(identity.verifier(), archive, fetcher, offer);
         downloadStartedMillis = host.clock().steadyMillis();
         enter(new Downloading(download));
-        download.start(
-                hasSigned(offer) ? () -> onRegained(download, offer) : () -> onDownloaded(download), listener::refuted);
-    }
-
-    /** A plan that the node has adopted meanwhile may give this state up. Once the log has skipped, it adopts no such plan. */
-    private void onRegained(SnapshotDownload download, SnapshotDownload.Offer offer) {
-        if (hasSigned(offer)) {
-            listener.skipLogTo(offer.sealed().head().header());
-            onDownloaded(download);
-        } else {
-            abandonDownload();
-        }
+        download.start(() -> onDownloaded(download), listener::refuted);
     }
 
     private void onDownloaded(SnapshotDownload download) {

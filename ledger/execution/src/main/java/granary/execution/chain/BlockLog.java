@@ -140,6 +140,17 @@ final class BlockLog implements ServedChain {
         return standing;
     }
 
+    /**
+     * Whether the upgrade from release 0.2 is unfinished, because the chain that only orderers kept is not yet synced here. So the ledger
+     * goes on only once n − f executors hold all of it. A log of a later epoch may lack blocks that no node has.
+     */
+    boolean awaitsOldChain() {
+        return synced().filter(state -> state.standing() == Standing.UPGRADED
+                        && !state.gap().isClosed()
+                        && state.tip().epoch() == Epoch.FIRST_EPOCH)
+                .isPresent();
+    }
+
     int restarts() {
         return restarts;
     }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Echoes the log's synced tip. Only a seated executor echoes, and never a block of an ended epoch: the opening block has
  * settled those, and the new committee must not confirm a branch that lost. The echo of the next opening block is also
- * signed, since a handover needs n − f of those. After the members' stop, nothing is echoed.
+ * signed, since a handover needs n − f of those. After the members' stop, nothing is echoed. Nor is
+ * anything while the log {@linkplain BlockLog#awaitsOldChain awaits the old chain}.
  */
 final class EchoSender {
     private final Host host;
@@ -34,6 +35,7 @@ final class EchoSender {
         if (tip == null
                 || !identity.isSeated()
                 || recovery.isStopped()
+                || log.awaitsOldChain()
                 || tip.epoch() < identity.epoch().number()) {
             return;
         }

@@ -217,18 +217,6 @@ public final class EchoedChain {
         step();
     }
 
-    /** Whether members have stopped this node, it has adopted no plan, and its log lacks the block of that height. */
-    public boolean awaitsPlanWithout(long height) {
-        return recovery.awaitsPlan()
-                && (height > log.top().height() || log.gap().contains(height));
-    }
-
-    /** Goes on from a sealed block without waiting for those below it, which nobody may have. */
-    public void skipTo(BlockHeader sealed) {
-        outgrown |= sealed.height() > log.top().height();
-        onSealed(sealed);
-    }
-
     public void onEchoed(NodeId peer, BlockHeader block) {
         recovery.doubtStopOf(peer);
         if (block.height() < 0

@@ -110,7 +110,8 @@ public final class LogStatus {
         long missing = Math.max(
                 log.gap().blocks(), synced.map(state -> state.gap().blocks()).orElse(0L));
         if (missing > 0) {
-            return Optional.of("its block log lacks " + missing + " older blocks");
+            return Optional.of("its block log lacks " + missing + " older blocks"
+                    + (log.awaitsOldChain() ? ", and it helps to save nothing until it has them" : ""));
         }
         return switch (synced.map(LogState::standing).orElse(log.standing())) {
             case LOST ->

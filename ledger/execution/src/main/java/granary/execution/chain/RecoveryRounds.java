@@ -137,10 +137,6 @@ public final class RecoveryRounds {
         return promise != null;
     }
 
-    boolean awaitsPlan() {
-        return promise != null && promise.adopted() == null;
-    }
-
     /** A plan's reports may be older than the loss of their signers' disks, after which the ledger went on. */
     private boolean givesUpConfirmed(Adoption offered) {
         long height = Math.min(

@@ -185,8 +185,9 @@ class BlockLogTest {
         assertThat(node.isReady()).isFalse();
     }
 
+    /** B2501. */
     @Test
-    void disksWithoutALogGoOnFromTheirCheckpointsAndSaveWhileTheyFetchTheOlderChain() {
+    void disksWithoutALogGoOnFromTheirCheckpointsOnceTheyHaveFetchedTheOlderChain() {
         layer.setLoad(2);
         world.runFor(5000);
         for (SimNode executor : executors) {
@@ -200,13 +201,14 @@ class BlockLogTest {
         executors.forEach(SimNode::start);
         layer.setOrdering(true);
         Transaction transfer = layer.transfer(1, 2, 500);
-        layer.order(transfer);
+        long height = layer.order(transfer).height();
+        world.runFor(5000);
 
-        client.receiptFrom(layer.executor(12), transfer);
-        executors.forEach(executor -> layer.awaitState(executor, NodeStatus.State.REFILLING));
-        assertThat(node.status().detail()).contains("its block log lacks");
+        assertThat(executors).allMatch(executor -> executor.height() < height && !executor.isReady());
+        assertThat(node.status().detail()).contains("its block log lacks", "it helps to save nothing");
         noHistory.lift();
         world.runFor(20_000);
+        client.receiptFrom(layer.executor(12), transfer);
         assertThat(executors).allMatch(SimNode::isReady);
         assertThat(executors).allMatch(executor -> executor.status().detail().isEmpty() && hasIntactLog(executor));
     }

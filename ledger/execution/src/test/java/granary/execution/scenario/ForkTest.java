@@ -248,7 +248,7 @@ class ForkTest {
 
         assertThat(client.answerTo(read)).isEmpty();
         assertThat(loser.status().state()).isEqualTo(NodeStatus.State.HALTED);
-        assertThat(loser.status().detail()).contains("empty its data folder");
+        assertThat(loser.status().detail()).contains("move its data folder aside");
         assertThat(winner.isReady()).isTrue();
         loser.restart();
         world.runFor(5000);

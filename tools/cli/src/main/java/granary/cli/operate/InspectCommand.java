@@ -3,19 +3,11 @@ package granary.cli.operate;
 import granary.cli.terminal.CommonOptions;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
-import granary.localnet.LocalNetwork;
-import granary.member.node.NodeConfig;
-import granary.protocol.genesis.NodeId;
-import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import granary.runtime.disk.DiskFailedException;
-import granary.runtime.disk.ReadOnlyDisk;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +24,7 @@ import picocli.CommandLine.Parameters;
             "Tells whose it is, how far it came, what it holds and owes, and whether it is damaged or unreadable (exit code 1)."
         })
 public final class InspectCommand implements Callable<Integer> {
-    @Parameters(
-            paramLabel = "FOLDER|NODE",
-            description =
-                    "A node's folder, its node.toml or its data; or, in a local network, a node such as storage:2.")
+    @Parameters(paramLabel = "FOLDER|NODE", description = StoppedNode.NAMING)
     String target;
 
     // Saves reading the whole store. The gain was not measured. Off because damage then goes unseen. Turn it on when
@@ -49,18 +38,9 @@ public final class InspectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Path named = named();
-        Path config = Files.isRegularFile(named) ? named : named.resolve("node.toml");
-        Optional<NodeFiles> files =
-                Files.notExists(config) ? Optional.empty() : Optional.of(NodeConfig.pathsIn(config));
-        Path folder = files.map(NodeFiles::dataDir).orElse(named);
-        Path database = ReadOnlyDisk.databaseIn(folder);
-        if (database == null) {
-            throw new SetupException(
-                    folder + " holds no node's data. A node that starts on it will know that it has lost its disk");
-        }
+        StoppedNode node = StoppedNode.named(target, common);
         try {
-            var found = new DatabaseInspection(database, files, !quick);
+            var found = new DatabaseInspection(node.database(), node.files(), !quick);
             common.print(asJson(found), forPeople(found));
             return found.damage().isEmpty()
                             && found.damagedFiles().isEmpty()
@@ -69,17 +49,6 @@ public final class InspectCommand implements Callable<Integer> {
                     : ExitCode.REFUSED;
         } catch (DiskFailedException e) {
             throw new SetupException(String.valueOf(e.getMessage()), e);
-        }
-    }
-
-    private Path named() {
-        if (Files.exists(Path.of(target)) || !target.matches("[a-z]+:[0-9]+")) {
-            return Path.of(target).toAbsolutePath().normalize();
-        }
-        NodeId node = NodeId.parse(target);
-        try (LocalNetwork network = LocalNetwork.openUnchanged(common.dir())) {
-            network.requireHosted(node);
-            return network.configFile(node);
         }
     }
 

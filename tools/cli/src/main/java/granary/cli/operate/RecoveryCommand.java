@@ -55,7 +55,8 @@ import picocli.CommandLine.Parameters;
             RecoveryCommand.Read.class,
             RecoveryCommand.Sign.class,
             RecoveryCommand.StopEpoch.class,
-            RecoveryCommand.Enact.class
+            RecoveryCommand.Enact.class,
+            GivenUpCommand.class
         })
 public final class RecoveryCommand extends BaseCommand {
     @Command(

@@ -3,6 +3,7 @@ package granary.testbed.scenario.attack;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.answer.Answer;
+import granary.execution.archive.GivenUpBlocks;
 import granary.execution.chain.LogTable;
 import granary.member.charter.AmendmentDraft;
 import granary.member.charter.RecoveryDraft;
@@ -16,12 +17,14 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ExecutionMessage;
 import granary.protocol.message.MembershipMessage.Notice;
+import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.StopRequest;
 import granary.protocol.port.DiskHeader;
 import granary.protocol.port.Writes;
 import granary.protocol.recovery.Adoption;
 import granary.protocol.recovery.RecoveryPlan;
 import granary.protocol.recovery.Stop;
+import granary.protocol.state.Outcome;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Branch;
 import granary.testbed.byzantine.ordering.ForkingOrdering.Growth;
@@ -30,11 +33,11 @@ import granary.testbed.sim.SimAmendment;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
+import granary.testbed.sim.SimProcess;
 import granary.testbed.sim.SimRecovery;
 import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.ledger.Simulation;
-import granary.testkit.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -325,35 +328,70 @@ class RecoveryTest {
         assertThat(ledger.balance(1)).isEqualTo(TestGenesis.OPENING_BALANCE + 12);
     }
 
+    /** B2501. */
     @Test
-    @KnownBug(value = "B2501", failsWith = "no recovery is possible")
-    void aPlanCanBeForcedOnTheHighestCheckpointThoughNobodyHasTheChain() {
-        upgradeWithoutTheChain(1);
+    void noPlanGivesUpTheOldChainAndOneOrderersBackupBringsItAllBack() {
+        world.runFor(3000);
+        long lastSaved = ledger.save(ledger.transfer(2, 3, 1)).height();
+        world.runFor(1000);
+        SimNode backedUp = ledger.ordering().getFirst();
+        backedUp.disk().writeBack();
+        ledger.ordering().forEach(SimNode::crash);
+        SimDisk.Copy backup = backedUp.disk().copy();
+        world.runFor(2000);
+        ledger.execution().forEach(SimNode::crash);
+        ledger.execution().forEach(RecoveryTest::removeLogAndMark);
+        wipeOrdering();
+        ledger.start();
+        assertThat(new SimRecovery(world, 1).gather(false)).isEmpty();
 
-        assertThat(new SimRecovery(world, 1).carryOut(true).height()).isGreaterThan(savedHeight);
+        backedUp.rollBack(backup);
+        ledger.start();
+        world.runFor(10_000);
+
+        assertThat(new SimRecovery(world, 2).carryOut(true).height()).isGreaterThan(lastSaved);
+        assertGoesOn();
     }
 
-    @ParameterizedTest(name = "{0} adopters")
-    @ValueSource(ints = {1, 2})
-    @KnownBug(value = "B2620", failsWith = "a plan that keeps the saved block", controls = 1)
-    void aHalfAdoptedForcedPlanGivesWayToAnExecutorThatComesBackWithMore(int adopters) {
+    @Test
+    void aHalfAdoptedForcedPlanGivesWayToAnExecutorThatComesBackWithMore() {
         world.runFor(2000);
-        ledger.execution().getLast().crash();
-        wipeOrdering();
-        ledger.execution().subList(0, 3).forEach(SimNode::wipe);
-        var first = new SimRecovery(world, 1);
-        first.submit(first.demandPlan(true), executors.subList(0, adopters));
-        world.runFor(1000);
-        ledger.start();
-        if (adopters <= world.epoch().execution().faults()) {
-            ledger.execution().subList(0, adopters).forEach(SimNode::crash);
-        }
+        forcePlanWithoutTheOnlyWitness(1);
+        ledger.execution().getFirst().crash();
 
-        Optional<RecoveryPlan> plan = new SimRecovery(world, 2).gather(true);
+        assertThat(new SimRecovery(world, 2).demandPlan(true).adoption().block().height())
+                .isGreaterThan(savedHeight);
+    }
 
-        assertThat(plan.filter(made -> made.adoption().block().height() > savedHeight))
-                .as("a plan that keeps the saved block")
-                .isPresent();
+    /** B2620. With more than f adopters, no other plan is possible. */
+    @ParameterizedTest(name = "the witness fails {0} ms after it has signed")
+    @ValueSource(ints = {0, 2000})
+    void anExecutorKeepsWhatAForcedPlanGaveUp(int millis) {
+        world.runUntil(() -> ledger.execution().getLast().height() >= savedHeight);
+        world.runFor(millis);
+        ledger.execution().getLast().disk().writeBack();
+        RecoveryPlan plan = forcePlanWithoutTheOnlyWitness(2);
+        SimNode witness = ledger.execution().getLast();
+
+        // The checkers would rightly call the loss a violation.
+        world.processes().forEach(SimProcess::markFaulty);
+        witness.crash();
+        new SimRecovery(world, 1).enact(plan);
+        witness.start();
+        world.runFor(20_000);
+
+        assertThat(witness.status().state()).isEqualTo(NodeStatus.State.HALTED);
+        assertThat(witness.status().detail()).contains("granary recovery given-up");
+        GivenUpBlocks lost =
+                GivenUpBlocks.on(witness.disk().inspect(), world.verifier()).orElseThrow();
+        assertThat(lost.records().filter(block -> block.results() > 0))
+                .singleElement()
+                .satisfies(block -> {
+                    assertThat(block.height()).isEqualTo(savedHeight);
+                    assertThat(lost.resultsOf(block).get(0).outcome()).isEqualTo(Outcome.SETTLED);
+                });
+        assertThat(GivenUpBlocks.on(ledger.execution().getFirst().disk().inspect(), world.verifier()))
+                .isEmpty();
     }
 
     @Test
@@ -519,16 +557,30 @@ class RecoveryTest {
         ledger.ordering().forEach(SimNode::crash);
         world.runFor(2000);
         ledger.execution().forEach(SimNode::crash);
-        for (SimNode upgraded : ledger.execution().subList(0, count)) {
-            upgraded.disk()
-                    .tamper(new Writes()
-                            .deleteRange(LogTable.STAMPS.key(), LogTable.FINALIZATIONS.key(Long.MAX_VALUE)));
-            upgraded.voteMark().replace(null);
-        }
+        ledger.execution().subList(0, count).forEach(RecoveryTest::removeLogAndMark);
         ledger.execution().subList(count, executors.size()).forEach(SimNode::wipe);
         wipeOrdering();
         ledger.start();
         return executors.subList(0, count);
+    }
+
+    private static void removeLogAndMark(SimNode stopped) {
+        stopped.disk()
+                .tamper(new Writes().deleteRange(LogTable.STAMPS.key(), LogTable.FINALIZATIONS.key(Long.MAX_VALUE)));
+        stopped.voteMark().replace(null);
+    }
+
+    /** Only the last executor has the saved transfer. It is back once that many have adopted a plan without it. */
+    private RecoveryPlan forcePlanWithoutTheOnlyWitness(int adopters) {
+        ledger.execution().getLast().crash();
+        wipeOrdering();
+        ledger.execution().subList(0, 3).forEach(SimNode::wipe);
+        var first = new SimRecovery(world, 1);
+        RecoveryPlan plan = first.demandPlan(true);
+        first.submit(plan, executors.subList(0, adopters));
+        world.runFor(1000);
+        ledger.start();
+        return plan;
     }
 
     private void wipeOrdering() {
