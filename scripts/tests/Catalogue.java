@@ -24,6 +24,11 @@ final class Catalogue {
             Set.of("LocalNetworkIT", "WholeLedgerTest", "CheckersTest", "FailOverTest");
 
     private static final Set<String> SCRIPTS_OF_ALL = Set.of("static", "spec", "typescript", "readme");
+
+    /** When the release is checked too, these run with the archive's Java and jars instead of the checkout's. */
+    private static final Set<String> AGAINST_ARCHIVE =
+            Set.of("epochs", "members", "InterbankIT", "BankFilesIT", "FollowIT", "HsmKeysIT");
+
     private static final int NETWORK_CORES = 4;
     private static final int HEAP_GIB = 3;
     private static final int SECONDS_PER_CLASS = 10;
@@ -106,12 +111,33 @@ final class Catalogue {
         if (!unknown.isEmpty()) {
             throw new IllegalArgumentException("no test class, module or check is named " + String.join(", ", unknown));
         }
+        if (names.contains(Part.RELEASE)) {
+            parts.replaceAll(part -> AGAINST_ARCHIVE.contains(part.name()) ? againstArchive(part) : part);
+        }
         parts.sort(Comparator.comparingInt(Part::seconds).reversed());
         if (cores <= NETWORK_CORES) {
             // A part that needs the whole machine would wait for the one before it, with the other cores idle.
             parts.sort(Comparator.comparingInt(Part::cores).reversed());
         }
+        if (names.contains(Part.RELEASE)) {
+            parts.addFirst(script(
+                    Part.ARCHIVE, Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 200, "scripts/check-release install"));
+        }
         return parts;
+    }
+
+    private Part againstArchive(Part part) {
+        Path home = root.resolve("target/release/installed");
+        var command = new ArrayList<>(part.command());
+        if (part.kind() == Part.Kind.JUNIT) {
+            command.set(0, home.resolve("runtime/bin/java").toString());
+            int classPath = command.indexOf("-cp") + 1;
+            command.set(classPath, home.resolve("lib/*") + ":" + command.get(classPath));
+        } else {
+            command.addAll(0, List.of("env", "GRANARY_HOME=" + home));
+        }
+        String rerun = Part.RELEASE + " " + part.rerun();
+        return new Part(part.name(), rerun, part.kind(), part.cores(), part.seconds(), part.folder(), command);
     }
 
     private List<Part> scripts() {
@@ -125,11 +151,12 @@ final class Catalogue {
                 script("upgrades", Part.Kind.SCRIPT, NETWORK_CORES, 400, "scripts/check-epochs upgrades"),
                 script("lint", Part.Kind.SCRIPT, 1, 10, "scripts/lint"),
                 script("nemesis", Part.Kind.SCRIPT, NETWORK_CORES, 300, "scripts/check-under-faults"),
-                script("release", Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 300, "scripts/check-release"));
+                script(Part.RELEASE, Part.Kind.DOWNLOADING_SCRIPT, NETWORK_CORES, 300, "scripts/check-release try"));
     }
 
     private Part script(String name, Part.Kind kind, int wantedCores, int seconds, String command) {
-        return new Part(name, name, kind, Math.min(wantedCores, cores), seconds, root, List.of(command.split(" ")));
+        String rerun = name.equals(Part.ARCHIVE) ? Part.RELEASE : name;
+        return new Part(name, rerun, kind, Math.min(wantedCores, cores), seconds, root, List.of(command.split(" ")));
     }
 
     /** Each new JVM must warm up, which costs more than most classes do. So fewer cores get fewer, larger batches. */

@@ -10,6 +10,17 @@ import java.util.List;
  * @param seconds about how long it takes, so that long parts can start first
  */
 record Part(String name, String rerun, Kind kind, int cores, int seconds, Path folder, List<String> command) {
+    /** The part that builds and installs the release's archive. */
+    static final String ARCHIVE = "archive";
+
+    /** The name that has the archive built, and the parts that can use it run against it. */
+    static final String RELEASE = "release";
+
+    /** Such a part can start only once the archive has been installed. */
+    boolean usesArchive() {
+        return !name.equals(ARCHIVE) && List.of(rerun.split(" ")).contains(RELEASE);
+    }
+
     enum Kind {
         /** JUnit's console launcher. */
         JUNIT,

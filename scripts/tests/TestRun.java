@@ -62,7 +62,17 @@ final class TestRun {
         System.out.printf("Running %d parts on %s. Logs are in %s.%n", parts.size(), machine, logs(root));
         var running = new ArrayList<Future<Result>>();
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (Part part : parts) {
+            var waiting = new ArrayList<>(parts);
+            while (!waiting.isEmpty()) {
+                Part part = waiting.stream()
+                        .filter(next -> !next.usesArchive() || running.getFirst().isDone())
+                        .findFirst()
+                        .orElse(waiting.getFirst());
+                if (part.usesArchive()) {
+                    // The archive is built by the first part.
+                    running.getFirst().get();
+                }
+                waiting.remove(part);
                 List<Integer> cores = machine.borrow(part.cores());
                 running.add(threads.submit(() -> {
                     try {

@@ -1,5 +1,6 @@
 package granary.member.node;
 
+import java.util.Locale;
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
@@ -55,6 +56,8 @@ public final class ProductionNode {
             Function<NodeConfig, ConnectionHook> hook,
             BiFunction<NodeIdentity, NodeConfig, BiFunction<Host, Disk, NodeMachine>> machine)
             throws InterruptedException {
+        // Digits and capitals must be the same on every machine, in names of files above all.
+        Locale.setDefault(Locale.ROOT);
         try {
             NodeConfig config = NodeConfig.read(configFile);
             DirectorySource directory = config.files().directory();
