@@ -65,7 +65,8 @@ final class TestRun {
             var waiting = new ArrayList<>(parts);
             while (!waiting.isEmpty()) {
                 Part part = waiting.stream()
-                        .filter(next -> !next.usesArchive() || running.getFirst().isDone())
+                        .filter(next ->
+                                !next.usesArchive() || running.getFirst().isDone())
                         .findFirst()
                         .orElse(waiting.getFirst());
                 if (part.usesArchive()) {

@@ -7,6 +7,7 @@ import granary.cli.BankMessage.Payment;
 import granary.cli.GatewayCaller.Reply;
 import granary.cli.terminal.ExitCode;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -358,6 +359,21 @@ class BankFilesIT extends GatewayFixture {
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
         Files.delete(network.dir().resolve("file.xml"));
         terminal.run("pay ~/file.xml").wasStoppedInDoubt("file.xml");
+    }
+
+    /** B2702. This failed only in the release, whose runtime lacked the charset. */
+    @Test
+    void aFileInEbcdicIsPaid() throws IOException {
+        String file =
+                paying("ebcdic", payer, List.of(new Payment("A", payee, "1"))).replaceFirst("^<\\?xml.*?>", "");
+        Files.writeString(
+                network.dir().resolve("file.xml"),
+                "<?xml version='1.0' encoding='IBM500'?>" + file,
+                Charset.forName("IBM500"));
+
+        terminal.run("pay ~/file.xml").done();
+
+        assertThat(gateway.balance(payee)).isEqualTo("1.00");
     }
 
     private List<Payment> cents(int count) {

@@ -53,7 +53,7 @@ public final class Batcher<T, R> {
             try {
                 R result = work.apply(batch.stream().map(each -> each.item).toList());
                 batch.forEach(each -> each.result.complete(result));
-            } catch (RuntimeException failure) {
+            } catch (RuntimeException | Error failure) {
                 batch.forEach(each -> each.result.completeExceptionally(failure));
             }
         }

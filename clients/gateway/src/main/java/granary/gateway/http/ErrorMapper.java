@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,13 +36,28 @@ public final class ErrorMapper {
     private static final long QUIET_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final AtomicLong loggedNanos = new AtomicLong(System.nanoTime() - QUIET_NANOS);
+    private final CompletableFuture<Void> broken = new CompletableFuture<>();
     private volatile boolean stopping;
 
     /** The supplier says how soon a request that was unanswered is worth sending again. */
     public void addTo(JavalinConfig config, Supplier<Duration> retryAfter) {
+        // Javalin would answer an error with an empty 500.
+        config.router.handlerWrapper(endpoint -> context -> {
+            try {
+                endpoint.handler.handle(context);
+            } catch (Error e) {
+                throw new CompletionException(e);
+            }
+        });
         config.routes.exception(Exception.class, (e, context) -> {
             ProblemException problem = advised(problem(e), context);
             problem.answer(context, problem.is(Problem.UNANSWERED) ? retryAfter.get() : SOON);
+            // Only a stack that overflowed is the request's own. Any other error would meet the next request too.
+            if (e instanceof CompletionException
+                    && e.getCause() instanceof Error error
+                    && !(error instanceof StackOverflowError)) {
+                broken.completeExceptionally(error);
+            }
         });
         config.routes.exception(HttpResponseException.class, (e, context) -> {
             if (e instanceof MethodNotAllowedResponse) {
@@ -51,6 +67,11 @@ public final class ErrorMapper {
                     .answer(context, SOON);
         });
         config.jetty.modifyServer(server -> server.setErrorHandler(this::answerMalformedRequest));
+    }
+
+    /** Fails once a request has met an error of Java itself, such as a missing class, and has been answered. */
+    public CompletableFuture<Void> broken() {
+        return broken;
     }
 
     /** From now on a request may find closed whatever it uses, so a failure is no sign of a fault or of a bad disk. */

@@ -62,6 +62,33 @@ class ErrorMapperTest {
         }
     }
 
+    /** B2701. */
+    @Test
+    void anErrorOfJavaIsAnsweredAndEndsTheGatewayUnlessTheRequestCausedIt() throws IOException, InterruptedException {
+        var errors = new ErrorMapper();
+        Javalin server = Javalin.create(javalin -> {
+            errors.addTo(javalin, () -> Duration.ofSeconds(1));
+            javalin.routes.post("/deep", _ -> {
+                throw new StackOverflowError();
+            });
+            javalin.routes.post("/missing", _ -> {
+                throw new NoClassDefFoundError("java/net/http/HttpRequest");
+            });
+        });
+        server.start("127.0.0.1", 0);
+
+        try (var http = HttpClient.newHttpClient()) {
+            assertThat(problem(http, server, "POST", "deep").path("code").asString())
+                    .isEqualTo("internal");
+            assertThat(errors.broken()).isNotDone();
+            assertThat(problem(http, server, "POST", "missing").path("retry").asString())
+                    .isEqualTo("same");
+            assertThat(errors.broken()).failsWithin(Duration.ofSeconds(60));
+        } finally {
+            server.stop();
+        }
+    }
+
     private static List<String> codes(HttpClient http, Javalin server) throws IOException, InterruptedException {
         var codes = new ArrayList<String>();
         for (String path : List.of("journal", "fault", "jetty", "nothing")) {
