@@ -44,6 +44,7 @@ import granary.gateway.keys.KeyReadiness;
 import granary.gateway.keys.RequestKeys;
 import granary.gateway.watch.TransactionArchive;
 import granary.member.node.HostAndPort;
+import granary.protocol.genesis.Layer;
 import granary.protocol.keys.KeyLog;
 import granary.runtime.ClientRuntime;
 import granary.runtime.DirectorySource;
@@ -105,10 +106,17 @@ public final class Gateway implements AutoCloseable {
         OperatorToken operator = GatewayData.operatorToken(config);
         DirectorySource directory = config.directorySource(credentials.genesis(), credentials.genesisFile());
         var client = GranaryClient.connect(runtime, directory, credentials.member(), credentials.clientKey());
-        var _ = client.ended().exceptionally(failure -> {
-            closed.completeExceptionally(failure);
-            return null;
-        });
+        var payerClient = GranaryClient.connect(
+                runtime,
+                DirectorySource.of(client.directory()),
+                credentials.member(),
+                credentials.clientKey(),
+                node -> node.layer() == Layer.EXECUTION);
+        var _ = CompletableFuture.anyOf(client.ended(), payerClient.ended(), errors.broken())
+                .exceptionally(failure -> {
+                    closed.completeExceptionally(failure);
+                    return null;
+                });
         keys = new KeyLogs(config.keyCache(), keyLedger.apply(client), credentials.claimant());
         var revocations = new Revocations(keys.of(KeyLog.TOKENS), keys.secret());
         var keyReadiness = new KeyReadiness(log -> keys.of(log).progress(), System::nanoTime);
@@ -117,6 +125,7 @@ public final class Gateway implements AutoCloseable {
                 credentials.member(),
                 credentials.clientKey(),
                 client,
+                payerClient,
                 keys,
                 new RequestKeys(keys.of(KeyLog.REQUESTS), keys.secret()),
                 new Receipts(
@@ -179,7 +188,7 @@ public final class Gateway implements AutoCloseable {
         return server.port();
     }
 
-    /** Blocks until the gateway is closed. Throws if its client has {@linkplain GranaryClient#ended stopped} by itself. */
+    /** Blocks until the gateway is closed. Throws if a client has {@linkplain GranaryClient#ended stopped} by itself, or Java has failed. */
     public void awaitEnd() {
         closed.join();
     }
@@ -211,6 +220,8 @@ public final class Gateway implements AutoCloseable {
                 chore.run();
             } catch (InterruptedException _) {
                 // Only close() interrupts.
+            } catch (Error e) {
+                closed.completeExceptionally(e);
             }
         });
     }
@@ -235,6 +246,7 @@ public final class Gateway implements AutoCloseable {
                         credentials.genesisFile(),
                         tls.map(TlsIdentity::expires),
                         new GatewayReadiness(services.client()),
+                        new GatewayReadiness(services.payerClient()),
                         StorageProbe.of(services),
                         new SigningProbe(
                                 services.clientKey(),

@@ -387,8 +387,13 @@ public final class GranaryClient implements AutoCloseable {
     public Optional<String> obstacle() {
         return ProtocolVersions.obstacleIn(directory().epoch())
                 .or(hosted.otherReleases()::explanation)
-                .or(hosted::keyRefusal)
+                .or(hosted::refusal)
                 .or(() -> Optional.ofNullable(clockDoubt.get()));
+    }
+
+    /** Whether that node turned this client away when it was last reached, as it does if the member has too many connections. */
+    public boolean isRefusedBy(NodeId node) {
+        return hosted.isRefusedBy(node);
     }
 
     /**

@@ -81,8 +81,12 @@ public final class HostedClient<M extends Machine> implements AutoCloseable {
         return links.otherReleases();
     }
 
-    public Optional<String> keyRefusal() {
-        return links.keyRefusal();
+    public Optional<String> refusal() {
+        return links.refusal();
+    }
+
+    public boolean isRefusedBy(NodeId node) {
+        return links.isRefusedBy(node);
     }
 
     /** Completes on the machine's thread after its last event: exceptionally if it, or one of its tasks, threw. */

@@ -189,7 +189,7 @@ final class NodeDispatcher implements LinkListener {
 
     private NodeStatus status() {
         tell(machine -> {
-            NodeStatus status = unlessDiskIsStuck(machine.status());
+            NodeStatus status = unlessDiskIsStuck(unlessUnreached(machine.status()));
             if (status.state() != lastStatus.state()) {
                 LOG.info("{} is {} at height {}. {}", self, status.state(), status.height(), status.detail());
             }
@@ -211,6 +211,14 @@ final class NodeDispatcher implements LinkListener {
                     now.role(),
                     now.role() == Role.RETIRED ? ". Stop it, delete its data and erase its key" : "");
         }
+    }
+
+    /** Clients could not use such a node, though it works over the links that it has dialed. */
+    private NodeStatus unlessUnreached(NodeStatus status) {
+        return links.unreached()
+                .filter(_ -> status.state() == NodeStatus.State.READY)
+                .map(doubt -> new NodeStatus(NodeStatus.State.CATCHING_UP, status.height(), doubt))
+                .orElse(status);
     }
 
     /** The machine may still follow its peers in memory, but it signs nothing. */

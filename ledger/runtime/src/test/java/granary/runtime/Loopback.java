@@ -45,6 +45,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -64,11 +65,18 @@ public final class Loopback implements AutoCloseable {
     private OperatorClient operator;
 
     public Loopback(Path dir) {
+        this(dir, _ -> 0);
+    }
+
+    /** @param ownerOf gives the member that has the seat with that index, in each layer */
+    public Loopback(Path dir, IntUnaryOperator ownerOf) {
         this.dir = dir;
         var members = List.of(
                 new Member("first", member(0).publicKey()),
                 new Member("second", member(1).publicKey()));
-        var committees = Stream.of(Layer.values()).map(this::committee).toList();
+        var committees = Stream.of(Layer.values())
+                .map(layer -> committee(layer, ownerOf))
+                .toList();
         genesis = new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccountsDigest(1, Hash.ZERO));
     }
 
@@ -120,6 +128,25 @@ public final class Loopback implements AutoCloseable {
             NodeIdentity identity, DirectorySource source, Path dataDir, Function<DataFolder, BlockingStore> opener) {
         Address address =
                 source.directory().addressOf(identity.signer().publicKey()).orElseThrow();
+        return start(identity, source, dataDir, opener, address);
+    }
+
+    /** The node listens at a port that is not the one in genesis. */
+    public Node startAt(NodeId node, int port) {
+        return start(
+                identity(node),
+                DirectorySource.of(genesis),
+                dataDir(node),
+                DataFolder::open,
+                new Address("127.0.0.1", port));
+    }
+
+    private Node start(
+            NodeIdentity identity,
+            DirectorySource source,
+            Path dataDir,
+            Function<DataFolder, BlockingStore> opener,
+            Address address) {
         var incarnations = new LinkedBlockingQueue<Probe>();
         var failure = new CompletableFuture<Throwable>();
         BiFunction<Host, Disk, NodeMachine> factory = (host, disk) -> new Probe(host, disk, incarnations::add);
@@ -191,13 +218,16 @@ public final class Loopback implements AutoCloseable {
         }
     }
 
-    private Committee committee(Layer layer) {
+    private Committee committee(Layer layer, IntUnaryOperator ownerOf) {
         int firstPort = guard.getLocalPort() + 1 + 4 * layer.ordinal();
         return new Committee(
                 layer,
                 IntStream.range(0, 4)
-                        .mapToObj(index ->
-                                new Seat(0, key(new NodeId(layer, index)).publicKey(), "127.0.0.1", firstPort + index))
+                        .mapToObj(index -> new Seat(
+                                ownerOf.applyAsInt(index),
+                                key(new NodeId(layer, index)).publicKey(),
+                                "127.0.0.1",
+                                firstPort + index))
                         .toList());
     }
 

@@ -43,6 +43,7 @@ public record AboutRoutes(
         Path genesisFile,
         Optional<Instant> certificateExpires,
         GatewayReadiness readiness,
+        GatewayReadiness payerReadiness,
         StorageProbe storage,
         SigningProbe signing,
         KeyReadiness keys,
@@ -96,7 +97,10 @@ public record AboutRoutes(
         Optional<String> obstacle = obstacleToPaying();
         if (obstacle.isPresent()) {
             throw unready(obstacle.get());
-        } else if (!readiness.check(call.elapsed()).join()) {
+        } else if (!readiness
+                .check(call.elapsed())
+                .thenCombine(payerReadiness.check(call.elapsed()), Boolean::logicalAnd)
+                .join()) {
             throw unready("the gateway cannot prove a fresh answer now");
         } else if (!stored.join()) {
             throw unready("too few storage nodes answer, so nothing can be paid");
@@ -109,7 +113,11 @@ public record AboutRoutes(
     /** The client may know the cause, such as that its key has been replaced. */
     private RuntimeException unready(String symptom) {
         return Problem.UNANSWERED.because(symptom
-                + services.client().obstacle().map(cause -> ". " + cause).orElse(""));
+                + services.client()
+                        .obstacle()
+                        .or(services.payerClient()::obstacle)
+                        .map(cause -> ". " + cause)
+                        .orElse(""));
     }
 
     private Optional<String> obstacleToPaying() {
@@ -175,6 +183,7 @@ public record AboutRoutes(
                 .sample(
                         obstacleToPaying().isEmpty()
                                         && readiness.wasReady()
+                                        && payerReadiness.wasReady()
                                         && !storage.wasShort()
                                         && !signing.hasFailed()
                                 ? 1
@@ -184,6 +193,7 @@ public record AboutRoutes(
         page.gauge("granary_gateway_keys_unread", "Uses of the member's payment keys that it has yet to read.")
                 .sample(progress.size() - progress.read());
         var _ = readiness.check();
+        var _ = payerReadiness.check();
         var _ = storage.check();
         var _ = signing.check(Duration.ZERO);
         page.gauge("granary_gateway_certificate_expiry_seconds", "When its TLS certificate expires, if it has one.");

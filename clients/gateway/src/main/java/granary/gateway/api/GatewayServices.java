@@ -16,12 +16,14 @@ import granary.runtime.ClientRuntime;
  * The ledger client, the key logs and the other services that all HTTP routes share.
  *
  * @param member the member as which the gateway connects, with {@code clientKey}
+ * @param payerClient reads payers' accounts, with a thread and links of its own, and so waits behind neither receipts nor callers' reads
  */
 public record GatewayServices(
         ClientRuntime runtime,
         int member,
         Signer clientKey,
         GranaryClient client,
+        GranaryClient payerClient,
         KeyLogs keys,
         RequestKeys requestKeys,
         Receipts receipts,

@@ -8,10 +8,8 @@ import granary.gateway.access.Batcher;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import granary.protocol.crypto.Signer;
-import granary.protocol.genesis.Layer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
-import granary.runtime.DirectorySource;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +27,7 @@ import java.util.function.Supplier;
  */
 final class PayerReader {
     private final GranaryClient client;
-
-    /** It has a thread and links of its own, so these reads wait behind neither receipts nor callers' reads. */
     private final GranaryClient reader;
-
     private final AccountFinder finder;
     private final Wallet wallet;
     private final AssetScaleCache scales;
@@ -48,12 +43,7 @@ final class PayerReader {
 
     PayerReader(GatewayServices services, Wallet wallet, AssetScaleCache scales) {
         client = services.client();
-        reader = GranaryClient.connect(
-                services.runtime(),
-                DirectorySource.of(client.directory()),
-                services.member(),
-                services.clientKey(),
-                node -> node.layer() == Layer.EXECUTION);
+        reader = services.payerClient();
         finder = new AccountFinder(reader);
         this.wallet = wallet;
         this.scales = scales;

@@ -44,7 +44,8 @@ public final class StorageProbe {
         return new StorageProbe(
                 () -> services.epoch().storage(),
                 holder -> operator.status(holder, VALIDITY)
-                        .thenApply(told -> told.status().state() != NodeStatus.State.HALTED));
+                        .thenApply(told -> told.status().state() != NodeStatus.State.HALTED
+                                && !services.client().isRefusedBy(holder)));
     }
 
     /** Begins a round if one is due. The answer is there at once if a quorum has answered lately. */

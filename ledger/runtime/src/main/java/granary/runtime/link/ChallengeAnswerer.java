@@ -59,7 +59,7 @@ final class ChallengeAnswerer {
             @Override
             protected void decodeLast(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
                 if (!asked && links.roster().directory().nodes().containsKey(node)) {
-                    links.keyRefusals().add(node);
+                    links.refusals().add(node, Refusals.Reason.UNKNOWN_KEY);
                 }
             }
 
@@ -69,7 +69,7 @@ final class ChallengeAnswerer {
                     return;
                 }
                 asked = true;
-                links.keyRefusals().remove(node);
+                links.refusals().remove(node, Refusals.Reason.UNKNOWN_KEY);
                 byte[] challenge = new byte[Hash.BYTES];
                 input.readBytes(challenge);
                 add(new Asked(node, channel, LayoutReader.decode(challenge, Hash::read), () -> {

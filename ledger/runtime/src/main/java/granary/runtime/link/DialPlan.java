@@ -67,6 +67,11 @@ final class DialPlan {
         due.forEach(target -> kept.computeIfAbsent(target, this::dial));
     }
 
+    /** A node can have this done once in a round, and only at the address that it has signed. */
+    void callBack(PublicKey node) {
+        directory().addressOf(node).ifPresent(address -> tryOnce(new DialTarget(null, address, Persistence.CALL_BACK)));
+    }
+
     private void nextRound() {
         var _ = links.loop().schedule(this::round, ROUND_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -78,6 +83,7 @@ final class DialPlan {
         nextRound();
         follow();
         tried.values().removeIf(Dialer::hasStopped);
+        links.reachability().onRound();
         if (links.roster().self() instanceof Outsider) {
             return;
         }

@@ -15,7 +15,9 @@ record DialTarget(@Nullable PublicKey key, Address address, Persistence persiste
         /** The node is not needed, and has probably gone for good. */
         PATIENT,
         /** One attempt, whose failure is no news. */
-        ONCE
+        ONCE,
+        /** One attempt, which only shows the node there that it can be reached. */
+        CALL_BACK
     }
 
     /** How a connection came about on which that key has answered. */

@@ -84,7 +84,7 @@ final class Dialer {
                 misleading.clear();
                 if (expected() instanceof NodeId node) {
                     links.otherReleases().remove(node);
-                    links.keyRefusals().remove(Objects.requireNonNull(target.key()));
+                    links.refusals().remove(Objects.requireNonNull(target.key()));
                 }
                 dialLater();
             }
@@ -160,7 +160,9 @@ final class Dialer {
         Handshake.begin(
                 channel,
                 links,
-                links.tls().dialing(target.key(), channel.alloc()),
+                target.persistence() == DialTarget.Persistence.CALL_BACK
+                        ? links.tls().callingBack(channel.alloc())
+                        : links.tls().dialing(target.key(), channel.alloc()),
                 key -> {
                     if (target.key() == null || key.equals(target.key())) {
                         misleading.remove(address);
@@ -187,7 +189,8 @@ final class Dialer {
     }
 
     private void dialLater() {
-        stopped |= target.persistence() == DialTarget.Persistence.ONCE;
+        stopped |= target.persistence() == DialTarget.Persistence.ONCE
+                || target.persistence() == DialTarget.Persistence.CALL_BACK;
         if (!links.isClosed() && !stopped) {
             long spreadMillis = ThreadLocalRandom.current().nextLong(waitMillis / 2, waitMillis);
             var _ = links.loop().schedule(this::dial, spreadMillis, TimeUnit.MILLISECONDS);

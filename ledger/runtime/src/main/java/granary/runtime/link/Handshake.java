@@ -36,7 +36,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         this.failed = failed;
     }
 
-    /** If the other end merely closes the connection, or is of another release, neither callback is called. */
+    /** If the other end merely closes the connection, is of another release, or only calls back, neither callback is called. */
     static void begin(
             Channel channel, Links links, SslHandler ssl, Consumer<PublicKey> proved, Consumer<String> failed) {
         Transport.tune(channel);
@@ -73,6 +73,13 @@ final class Handshake extends ChannelInboundHandlerAdapter {
             return;
         }
         Peer peer = links.roster().nameOf(key);
+        if (!ssl.engine().getUseClientMode()) {
+            links.reachability().reachedBy(key);
+        }
+        if (links.tls().isCallBack(ssl)) {
+            turnAway(context);
+            return;
+        }
         if (!links.tls().isAgreed(ssl)) {
             links.foundOtherRelease(peer);
             turnAway(context);
@@ -94,7 +101,7 @@ final class Handshake extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** A dialer finishes first. It waits, so that the other end can detect the failure too and tell its own operator. */
+    /** A dialer finishes first. It waits, so that the other end can finish too, and tell its own operator of any failure. */
     private void turnAway(ChannelHandlerContext context) {
         long lingerMillis = ssl.engine().getUseClientMode() ? LINGER_MILLIS : 0;
         context.channel().config().setAutoRead(false);

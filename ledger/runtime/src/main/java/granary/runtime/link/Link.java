@@ -7,7 +7,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -40,8 +43,12 @@ final class Link extends ChannelInboundHandlerAdapter {
     private final FrameReader reader;
     private final SendQueue sendQueue;
     private final Queue<ByteBuf> unread = new ArrayDeque<>();
+    private final LinkLiveness liveness = new LinkLiveness();
+    private final boolean hasSignals;
+    private final Certificate certificate;
     private long heardNanos = openedNanos;
     private Peer peer;
+    private boolean hasHeard;
     private boolean resting;
     private boolean closed;
 
@@ -63,6 +70,8 @@ final class Link extends ChannelInboundHandlerAdapter {
         this.turns = turns;
         reader = new FrameReader(maxFrameBytes, quota);
         sendQueue = new SendQueue(channel, quota);
+        hasSignals = links.tls().hasSignals(channel.pipeline().get(SslHandler.class));
+        certificate = Tls.peerCertificateOf(channel);
         quota.connected();
     }
 
@@ -70,6 +79,15 @@ final class Link extends ChannelInboundHandlerAdapter {
     static void abort(Channel channel) {
         ChannelHandlerContext tls = channel.pipeline().firstContext();
         var _ = tls == null ? channel.close() : tls.close();
+    }
+
+    /**
+     * Closes a client's connection, and tells it that its member has too many. TLS's close_notify says so, since no link ends
+     * with one otherwise, and a client of release 0.4 takes it for any other end.
+     */
+    static void closeForWantOfRoom(Channel channel) {
+        var _ = channel.pipeline().get(SslHandler.class).closeOutbound().addListener(_ -> abort(channel));
+        var _ = abortAfter(channel, Duration.ofSeconds(1));
     }
 
     /** Returns what calls this off. */
@@ -91,11 +109,66 @@ final class Link extends ChannelInboundHandlerAdapter {
         return origin;
     }
 
+    Certificate certificate() {
+        return certificate;
+    }
+
+    /** Whether the peer knows {@link LinkSignal}s. If not, only TCP tells whether the link lives. */
+    boolean hasSignals() {
+        return hasSignals;
+    }
+
+    long unansweredMillis() {
+        return liveness.unansweredMillis();
+    }
+
+    /** Queues a message's frame, which the caller flushes. Returns false if it was dropped. */
+    boolean offer(byte[] frame) {
+        boolean queued = sendQueue.offer(frame);
+        if (queued) {
+            liveness.sent(true);
+        }
+        return queued;
+    }
+
+    void signal(LinkSignal signal) {
+        if (hasSignals && sendQueue.offer(signal.frame())) {
+            liveness.sent(signal != LinkSignal.ALIVE);
+            sendQueue.flush();
+        }
+    }
+
+    /** Has the peer show that it lives, unless it owes an answer already. */
+    void ping() {
+        if (!liveness.isAwaiting()) {
+            signal(LinkSignal.PING);
+        }
+    }
+
+    /** Call this every {@link LinkLiveness#CHECK_MILLIS}. */
+    void checkLiveness() {
+        if (!hasSignals || closed) {
+            return;
+        }
+        switch (liveness.check(resting || !unread.isEmpty())) {
+            case NOTHING -> {}
+            case ANSWER -> signal(LinkSignal.ALIVE);
+            case PING -> ping();
+            case CLOSE -> {
+                links.warn(
+                        LinkFailure.DEAD_LINKS,
+                        () -> "dropped the link to %s, which has not answered for %d s"
+                                .formatted(peer, unansweredMillis() / 1000));
+                close();
+            }
+        }
+    }
+
     Duration age() {
         return Duration.ofNanos(System.nanoTime() - openedNanos);
     }
 
-    /** The time since its last whole message. Input that only waits for its turn does not count as silence. */
+    /** The time since its last whole frame. Input that only waits for its turn does not count as silence. */
     Duration silence() {
         return unread.isEmpty() ? Duration.ofNanos(System.nanoTime() - heardNanos) : Duration.ZERO;
     }
@@ -138,6 +211,11 @@ final class Link extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object decrypted) {
         var bytes = (ByteBuf) decrypted;
+        liveness.heard();
+        if (!hasHeard) {
+            hasHeard = true;
+            links.refusals().remove(key);
+        }
         if (closed) {
             bytes.release();
         } else if (quota.tryHold(bytes.capacity())) {
@@ -153,6 +231,13 @@ final class Link extends ChannelInboundHandlerAdapter {
     public void channelReadComplete(ChannelHandlerContext context) {
         if (hasUnread()) {
             turns.offer(this);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof SslCloseCompletionEvent closing && closing.isSuccess()) {
+            links.refusals().add(key, Refusals.Reason.NO_ROOM);
         }
     }
 
@@ -224,9 +309,18 @@ final class Link extends ChannelInboundHandlerAdapter {
         if (!unread.element().isReadable()) {
             release(unread.remove());
         }
-        if (frame != null) {
-            heardNanos = System.nanoTime();
+        LinkSignal signal = frame != null && hasSignals ? LinkSignal.in(frame) : null;
+        if (signal != LinkSignal.ALIVE) {
+            liveness.owe();
+        }
+        if (frame == null) {
+            return;
+        }
+        heardNanos = System.nanoTime();
+        if (signal == null) {
             links.received(peer, frame);
+        } else {
+            links.signalled(this, signal);
         }
     }
 

@@ -10,7 +10,6 @@ import granary.protocol.wire.Direction.End;
 import granary.protocol.wire.LinkRule;
 import io.netty.channel.Channel;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +18,6 @@ import java.util.Map;
 final class LinkAdmission {
     /** How long a link is kept that is only good for fetching a directory: an outsider's, or one that was made by chance. */
     private static final long BRIEF_LINK_MILLIS = 30_000;
-
-    /** How long a member's connection may be silent, and still keep its place from a new one. */
-    private static final long SAFE_SILENCE_MILLIS = 10_000;
 
     private final Links owner;
     private final Map<Peer, Link> links;
@@ -130,7 +126,10 @@ final class LinkAdmission {
         PeerQuota quota = memberQuotas.computeIfAbsent(member, _ -> new PeerQuota(memoryLimit::grew));
         var client = new ClientId(member, ++clientConnections);
         if (!quota.hasRoomForConnection()) {
-            closeMostSilent(quota);
+            List<Link> ofMember = links.values().stream()
+                    .filter(link -> link.quota() == quota)
+                    .toList();
+            MemberPlaces.toGiveUp(ofMember, Tls.peerCertificateOf(channel)).ifPresent(this::giveUp);
         }
         if (quota.hasRoomForConnection()) {
             add(key, client, Link.Origin.ACCEPTED, channel, quota);
@@ -138,22 +137,16 @@ final class LinkAdmission {
             owner.warn(
                     LinkFailure.REFUSED_CLIENTS,
                     () -> client + " already has " + PeerQuota.MAX_CONNECTIONS + " connections");
-            Link.abort(channel);
+            Link.closeForWantOfRoom(channel);
         }
     }
 
-    /** Whoever relays a connection can keep it open after its client has gone, but soon has nothing to say on it. */
-    private void closeMostSilent(PeerQuota quota) {
-        links.values().stream()
-                .filter(link -> link.quota() == quota && link.silence().toMillis() > SAFE_SILENCE_MILLIS)
-                .max(Comparator.comparing(Link::silence))
-                .ifPresent(link -> {
-                    owner.warn(
-                            LinkFailure.REFUSED_CLIENTS,
-                            () -> "dropped the silent link to " + link.peer() + ", whose member has "
-                                    + PeerQuota.MAX_CONNECTIONS + " connections");
-                    link.close();
-                });
+    private void giveUp(Link link) {
+        owner.warn(
+                LinkFailure.REFUSED_CLIENTS,
+                () -> "dropped the link to " + link.peer() + " for another program, since its member has "
+                        + PeerQuota.MAX_CONNECTIONS + " connections");
+        link.close();
     }
 
     private void add(PublicKey key, Peer peer, Link.Origin origin, Channel channel, PeerQuota quota) {

@@ -9,6 +9,8 @@ enum LinkFailure {
     UNRESOLVED_NAMES("Check that name in genesis, and this machine's DNS"),
     OTHER_RELEASES("Upgrade whichever is older, as CHANGELOG.md says"),
     UNANSWERED_CHALLENGES("Unless the member's key signs again, its links will end within two days or so"),
+    UNANSWERED_CALLS("Check that this address leads here, the firewall, and 'listen' in node.toml"),
+    DEAD_LINKS("It is dialed again; if this goes on, check that peer and any proxy on the way"),
     DROPPED_LINKS("It may connect again; if this goes on, tell its owner"),
     EVICTED_LINKS("It may connect again; if this goes on, tell its owner that it is too slow"),
     REFUSED_CLIENTS("That member should share one client among its programs"),

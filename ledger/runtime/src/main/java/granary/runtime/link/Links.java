@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -64,7 +65,9 @@ public final class Links implements Network {
     private final LinkAdmission admission;
     private final UnwantedInput unwantedInput = new UnwantedInput();
     private final OtherReleases otherReleases = new OtherReleases();
-    private final KeyRefusals keyRefusals = new KeyRefusals();
+    private final Refusals refusals = new Refusals();
+    private final Reachability reachability = new Reachability(this, links.values());
+    private final PublicKey ownKey;
     private volatile Roster roster;
     private @Nullable DialPlan dialPlan;
     private @Nullable ConnectionAcceptor acceptor;
@@ -100,6 +103,7 @@ public final class Links implements Network {
             LinkListener listener) {
         this.loop = loop;
         roster = first;
+        ownKey = signer.publicKey();
         this.hook = hook;
         this.monitor = monitor;
         this.listener = listener;
@@ -130,6 +134,7 @@ public final class Links implements Network {
         }
         dialPlan = new DialPlan(this, wanted, contacts);
         dialPlan.start();
+        checkLiveness();
     }
 
     /** Renames the open links, and dials what is new. The listener is not called from here. */
@@ -177,7 +182,7 @@ public final class Links implements Network {
             Link link = links.get(peer);
             if (link != null && new LinkRule(roster.self(), peer).permits(message)) {
                 frame = frame == null ? Wire.encode(message, roster.epochNumber()) : frame;
-                sentBytes += enqueue(link.sendQueue(), frame, message) ? Integer.BYTES + frame.length : 0;
+                sentBytes += enqueue(link, frame, message) ? Integer.BYTES + frame.length : 0;
             }
         }
         if (sentBytes > 0) {
@@ -231,13 +236,31 @@ public final class Links implements Network {
         return otherReleases;
     }
 
-    /** Says that the nodes do not know this client's key, if it seems so. Any thread may call this method. */
-    public Optional<String> keyRefusal() {
-        return keyRefusals.explanation(epoch());
+    /** Says why the nodes refuse this client, if it seems that they do. Any thread may call this method. */
+    public Optional<String> refusal() {
+        return refusals.explanation(epoch());
     }
 
-    KeyRefusals keyRefusals() {
-        return keyRefusals;
+    /** Any thread may call this method. */
+    public boolean isRefusedBy(NodeId node) {
+        return refusals.has(epoch().keyOf(node));
+    }
+
+    /** Says that others do not reach this node, unless they have shown that they do. */
+    public Optional<String> unreached() {
+        return reachability.doubt();
+    }
+
+    Refusals refusals() {
+        return refusals;
+    }
+
+    Reachability reachability() {
+        return reachability;
+    }
+
+    PublicKey ownKey() {
+        return ownKey;
     }
 
     public long unsentBytes() {
@@ -304,6 +327,10 @@ public final class Links implements Network {
     void opened(Link link) {
         link.rest(unwantedInput.restMillis(link.peer()));
         monitor.gauge("links", links.size());
+        if (refusals.has(link.key())) {
+            // Only an answer shows that the node has let it in this time.
+            link.ping();
+        }
         listener.connected(link.peer());
     }
 
@@ -338,10 +365,30 @@ public final class Links implements Network {
         }
     }
 
+    void signalled(Link link, LinkSignal signal) {
+        if (signal == LinkSignal.CALL_BACK && roster.self() instanceof NodeId && dialPlan != null) {
+            dialPlan.callBack(link.key());
+        }
+        // A signal is input like any other, and a flood of them must not keep a client or the outsiders' turn busy.
+        receivingBytes = 1;
+        if (link.peer() instanceof Outsider) {
+            link.rest(OUTSIDER_REST_MILLIS);
+        } else {
+            unwanted(link.peer());
+        }
+    }
+
     void closed(Link link) {
         links.remove(link.peer());
         monitor.gauge("links", links.size());
         listener.disconnected(link.peer());
+    }
+
+    private void checkLiveness() {
+        if (!closed) {
+            var _ = loop.schedule(this::checkLiveness, LinkLiveness.CHECK_MILLIS, TimeUnit.MILLISECONDS);
+            List.copyOf(links.values()).forEach(Link::checkLiveness);
+        }
     }
 
     private void refuse(LinkRule rule, Fault fault) {
@@ -351,14 +398,14 @@ public final class Links implements Network {
         unwanted(rule.from());
     }
 
-    private boolean enqueue(SendQueue sendQueue, byte[] frame, Message message) {
+    private boolean enqueue(Link link, byte[] frame, Message message) {
         if (frame.length > MAX_MESSAGE_BYTES) {
             warn(
                     LinkFailure.OVERSIZED_MESSAGES,
                     () -> "a " + message.getClass().getSimpleName() + " is too large to send");
             return false;
         }
-        if (!sendQueue.offer(frame)) {
+        if (!link.offer(frame)) {
             monitor.count("dropped_messages", 1);
             return false;
         }
@@ -366,7 +413,7 @@ public final class Links implements Network {
             // The flush runs after the events already due, so that what they send shares a write.
             loop.execute(this::flush);
         }
-        unflushed.add(sendQueue);
+        unflushed.add(link.sendQueue());
         return true;
     }
 

@@ -3,35 +3,58 @@ package granary.runtime.link;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Epoch;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
-/**
- * The nodes that, when last reached, proved their keys to a client and then hung up without a challenge. That is all that
- * a node tells a key which it does not know. Any thread may use it.
- */
-final class KeyRefusals {
-    private final Set<PublicKey> nodes = ConcurrentHashMap.newKeySet();
+/** The nodes that, when last reached, proved their keys to a client and then refused it. Any thread may use it. */
+final class Refusals {
+    enum Reason {
+        /** The node hung up without a challenge. That is all that it tells a key which it does not know. */
+        UNKNOWN_KEY(
+                "The nodes refuse this client's key. If a charter has replaced it, start again with the member's present key."),
+        /** See {@link Link#closeForWantOfRoom}. */
+        NO_ROOM("The nodes refuse this client, because its member has too many connections: "
+                + PeerQuota.MAX_CONNECTIONS + " at each. Let each of the member's programs share one client.");
 
-    void add(PublicKey node) {
-        nodes.add(node);
+        private final String sentence;
+
+        Reason(String sentence) {
+            this.sentence = sentence;
+        }
+    }
+
+    private final Map<PublicKey, Reason> nodes = new ConcurrentHashMap<>();
+
+    void add(PublicKey node, Reason reason) {
+        nodes.put(node, reason);
+    }
+
+    void remove(PublicKey node, Reason reason) {
+        nodes.remove(node, reason);
     }
 
     void remove(PublicKey node) {
         nodes.remove(node);
     }
 
-    /** Returns a sentence for whoever got no answer, if more of a layer's nodes refuse than may be faulty. */
-    Optional<String> explanation(Epoch epoch) {
-        return Stream.of(epoch.storage(), epoch.execution()).anyMatch(this::refuses)
-                ? Optional.of(
-                        "The nodes refuse this client's key. If a charter has replaced it, start again with the member's present key.")
-                : Optional.empty();
+    boolean has(PublicKey node) {
+        return nodes.containsKey(node);
     }
 
-    private boolean refuses(Committee layer) {
-        return layer.seats().stream().filter(seat -> nodes.contains(seat.key())).count() > layer.faults();
+    /** Returns a sentence for whoever got no answer, if more of a layer's nodes refuse than may be faulty. */
+    Optional<String> explanation(Epoch epoch) {
+        return Stream.of(Reason.values())
+                .filter(reason -> refuses(epoch.storage(), reason) || refuses(epoch.execution(), reason))
+                .findFirst()
+                .map(reason -> reason.sentence);
+    }
+
+    private boolean refuses(Committee layer, Reason reason) {
+        return layer.seats().stream()
+                        .filter(seat -> nodes.get(seat.key()) == reason)
+                        .count()
+                > layer.faults();
     }
 }

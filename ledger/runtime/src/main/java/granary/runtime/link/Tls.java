@@ -6,6 +6,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.membership.Roster;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
 import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -43,6 +45,12 @@ final class Tls {
      */
     private static final int REVISION = 2;
 
+    /** Both ends prefer the protocol with this ending, which has {@link LinkSignal}s. Release 0.4 knows only the plain one. */
+    static final String WITH_SIGNALS = "+signals";
+
+    /** A connection with this ending only shows that a node can be reached, and never becomes a link. */
+    private static final String CALL_BACK = "+call-back";
+
     private final Map<Optional<PublicKey>, SslContext> dialing = new HashMap<>();
     private final LinkKey own;
     private final KeyManagerFactory keys;
@@ -50,6 +58,7 @@ final class Tls {
     private final PinnedKeys pinned;
     private final String protocol;
     private final Executor handshakes;
+    private @Nullable SslContext callingBack;
 
     Tls(Supplier<Roster> roster, Signer signer, Executor handshakes) {
         Epoch epoch = roster.get().directory().epoch();
@@ -62,7 +71,7 @@ final class Tls {
         } catch (GeneralSecurityException | IOException e) {
             throw new IllegalStateException("this Java cannot make a key for TLS", e);
         }
-        listening = finish(SslContextBuilder.forServer(keys), pinned);
+        listening = finish(SslContextBuilder.forServer(keys), pinned, WITH_SIGNALS, "", CALL_BACK);
     }
 
     static String protocolOf(Epoch epoch) {
@@ -88,8 +97,15 @@ final class Tls {
     SslHandler dialing(@Nullable PublicKey node, ByteBufAllocator buffers) {
         SslContext context = dialing.computeIfAbsent(
                 Optional.ofNullable(node),
-                _ -> finish(SslContextBuilder.forClient().keyManager(keys), pinned.only(node)));
+                _ -> finish(SslContextBuilder.forClient().keyManager(keys), pinned.only(node), WITH_SIGNALS, ""));
         return handler(context, buffers);
+    }
+
+    SslHandler callingBack(ByteBufAllocator buffers) {
+        if (callingBack == null) {
+            callingBack = finish(SslContextBuilder.forClient().keyManager(keys), pinned.only(null), CALL_BACK);
+        }
+        return handler(callingBack, buffers);
     }
 
     void forgetAllBut(Set<PublicKey> nodes) {
@@ -115,10 +131,31 @@ final class Tls {
 
     /** Whether both ends named the same link. A peer whose certificate is for this network can differ only in its release. */
     boolean isAgreed(SslHandler handler) {
-        return protocol.equals(handler.applicationProtocol());
+        return protocol.equals(handler.applicationProtocol()) || hasSignals(handler);
     }
 
-    private SslContext finish(SslContextBuilder builder, PinnedKeys trusted) {
+    boolean hasSignals(SslHandler handler) {
+        return (protocol + WITH_SIGNALS).equals(handler.applicationProtocol());
+    }
+
+    boolean isCallBack(SslHandler handler) {
+        return (protocol + CALL_BACK).equals(handler.applicationProtocol());
+    }
+
+    /** The connection's handshake must have succeeded. */
+    static Certificate peerCertificateOf(Channel channel) {
+        try {
+            return channel.pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerCertificates()[0];
+        } catch (SSLPeerUnverifiedException e) {
+            throw new IllegalStateException("a proven connection has no certificate", e);
+        }
+    }
+
+    private SslContext finish(SslContextBuilder builder, PinnedKeys trusted, String... endings) {
         builder.sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
                 .protocols("TLSv1.3")
                 .clientAuth(ClientAuth.REQUIRE)
@@ -130,7 +167,7 @@ final class Tls {
                         ApplicationProtocolConfig.Protocol.ALPN,
                         SelectorFailureBehavior.NO_ADVERTISE,
                         SelectedListenerFailureBehavior.ACCEPT,
-                        protocol));
+                        Stream.of(endings).map(protocol::concat).toList()));
         try {
             return builder.build();
         } catch (SSLException e) {

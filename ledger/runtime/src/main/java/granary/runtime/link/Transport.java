@@ -72,7 +72,7 @@ public final class Transport {
                 .childHandler(initializer(accepted));
     }
 
-    /** TCP keepalive detects dead links in the kernel, so that an idle link never wakes the process. */
+    /** TCP keepalive finds a dead machine sooner than {@link LinkLiveness} does, and without waking the process. */
     static void tune(Channel channel) {
         ChannelConfig config = channel.config();
         // Netty's default costs a fifth more for each message, in a node that runs mostly unoptimised code.

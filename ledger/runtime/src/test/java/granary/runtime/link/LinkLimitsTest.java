@@ -53,11 +53,12 @@ class LinkLimitsTest extends LinksFixture {
     }
 
     @Test
-    void connectionsThatOutliveTheirClientsGiveWayToANewOneButTheOldestStaysWhileItSpeaks() {
+    void connectionsThatOutliveTheirClientsGiveWayToANewOneButTheOldestStaysWhileItSpeaks() throws Exception {
         Probe store = net.start(STORE).nextIncarnation();
         Probe oldest = net.client(0, STORE);
+        var abandoned = new ArrayList<SSLSocket>();
         for (int i = 1; i < PeerQuota.MAX_CONNECTIONS; i++) {
-            net.client(0, STORE);
+            abandoned.add(bareLink());
             oldest.send(STORE, new Progress(1));
         }
         await(() -> net.metric(STORE, "links") == PeerQuota.MAX_CONNECTIONS + 1);
@@ -70,6 +71,9 @@ class LinkLimitsTest extends LinksFixture {
         });
 
         assertThat(oldest.disconnected).isEmpty();
+        for (SSLSocket socket : abandoned) {
+            socket.close();
+        }
     }
 
     @Test

@@ -29,6 +29,15 @@ public record HostAndPort(String host, int port) {
         return new HostAndPort(parts.group(1) == null ? parts.group(2) : parts.group(1), port);
     }
 
+    /**
+     * Returns where to listen for those who dial this. A name may mean another address to them than it does here, and may
+     * move, so it stands for every interface.
+     */
+    public InetSocketAddress forCallers() {
+        boolean isLiteral = host.contains(":") || host.matches("[\\d.]+");
+        return isLiteral || host.equals("localhost") ? resolve() : new InetSocketAddress(port);
+    }
+
     /** Looks the host up, to listen there. Of several addresses, it takes the first that is this machine's. */
     public InetSocketAddress resolve() {
         try {

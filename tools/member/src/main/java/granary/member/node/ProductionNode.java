@@ -1,6 +1,5 @@
 package granary.member.node;
 
-import java.util.Locale;
 import granary.execution.ExecutionNode;
 import granary.execution.ExecutionTuning;
 import granary.execution.HeapRequirement;
@@ -24,6 +23,7 @@ import granary.runtime.link.ConnectionHook;
 import granary.storage.StorageNode;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -70,7 +70,9 @@ public final class ProductionNode {
             Address own = naming.addressOf(identity.signer().publicKey())
                     .orElseThrow(() -> new SetupException("the directory has no address for " + identity.self()
                             + ". Sign one with: granary node move"));
-            HostAndPort listen = config.listen().orElse(new HostAndPort(own.host(), own.port()));
+            InetSocketAddress listen = config.listen()
+                    .map(HostAndPort::resolve)
+                    .orElseGet(new HostAndPort(own.host(), own.port())::forCallers);
             InetSocketAddress metrics = config.metrics()
                     .map(HostAndPort::resolve)
                     .orElseGet(() -> NodeProcess.usualOperatorAddress(own.port()));
@@ -78,7 +80,7 @@ public final class ProductionNode {
                     identity,
                     directory,
                     config.files().dataDir(),
-                    listen.resolve(),
+                    listen,
                     metrics,
                     hook.apply(config),
                     machine.apply(identity, config));

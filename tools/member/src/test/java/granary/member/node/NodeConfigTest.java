@@ -32,6 +32,7 @@ import granary.runtime.KeyFile;
 import granary.runtime.NodeFiles;
 import granary.runtime.SetupException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -60,6 +61,15 @@ class NodeConfigTest {
         KeyFile.create(folder.resolve("node.key"), seed(6));
         KeyFile.create(folder.resolve("stranger.key"), seed(77));
         Files.createDirectory(folder.resolve("data"));
+    }
+
+    /** B2707. Debian's /etc/hosts gives a machine's own name a loopback address. */
+    @Test
+    void aNodeThatIsKnownByANameListensOnEveryInterface() {
+        assertThat(HostAndPort.parse("bank.example:7100").forCallers()).isEqualTo(new InetSocketAddress(7100));
+        assertThat(Stream.of("127.0.0.1:7100", "[::1]:7100", "localhost:7100"))
+                .allMatch(
+                        own -> HostAndPort.parse(own).forCallers().getAddress().isLoopbackAddress());
     }
 
     @Test
