@@ -9,7 +9,10 @@ import granary.runtime.DirectorySource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -514,6 +517,32 @@ class FollowIT extends GatewayFixture {
 
         postgres.query("postgres", "ALTER DATABASE forms ALLOW_CONNECTIONS false");
         terminal.run(catchUp, own).json(ExitCode.UNKNOWN);
+    }
+
+    /** B2709. */
+    @Test
+    void aStatementThatWaitsTooLongLeavesNoSessionBehind() throws SQLException {
+        postgres.query("postgres", "CREATE DATABASE locked");
+        String catchUp = "follow " + postgres.url("locked") + "%s --member 14 --catch-up";
+        terminal.run(catchUp, "").done();
+
+        try (Connection job = DriverManager.getConnection("jdbc:" + postgres.url("locked"));
+                Statement statement = job.createStatement()) {
+            statement.execute("BEGIN; LOCK granary_entries");
+
+            terminal.run(catchUp, "&socketTimeout=8").json(ExitCode.UNKNOWN);
+
+            assertThat(postgres.query("postgres", "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
+                    .isEmpty();
+        }
+    }
+
+    /** B2710. The standby is down. */
+    @Test
+    void aMistakeAtOneHostIsNotHiddenByAnOutageOfAnother() {
+        String url = postgres.url("missing").replace("/missing", ",127.0.0.1:1/missing");
+
+        terminal.run("follow %s --member 14 --catch-up", url).wasBadInput("does not exist");
     }
 
     /** The rows of all the queries in docs/sql.md, with psql's variables filled in. */

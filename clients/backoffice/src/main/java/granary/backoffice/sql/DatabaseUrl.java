@@ -2,6 +2,7 @@ package granary.backoffice.sql;
 
 import granary.runtime.SetupException;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,7 +38,13 @@ public final class DatabaseUrl {
             "channel_binding", PGProperty.CHANNEL_BINDING,
             "connect_timeout", PGProperty.CONNECT_TIMEOUT,
             "gssencmode", PGProperty.GSS_ENC_MODE,
+            "krbsrvname", PGProperty.KERBEROS_SERVER_NAME,
+            "require_auth", PGProperty.REQUIRE_AUTH,
+            "sslnegotiation", PGProperty.SSL_NEGOTIATION,
             "target_session_attrs", PGProperty.TARGET_SERVER_TYPE);
+
+    /** The driver knows these of PostgreSQL's own names, though they are not among its properties. */
+    private static final Set<String> ALSO_KNOWN = Set.of("host", "port", "dbname");
 
     private final String jdbcUrl;
     private final Properties apart = new Properties();
@@ -54,9 +62,13 @@ public final class DatabaseUrl {
             }
         }
         var query = new StringJoiner("&", "?", "").setEmptyValue("");
-        Arrays.stream(Objects.requireNonNullElse(parts.group("query"), "").split("&", -1))
-                .filter(parameter -> !parameter.isEmpty())
-                .forEach(parameter -> take(parameter, query));
+        String[] parameters =
+                Objects.requireNonNullElse(parts.group("query"), "").split("&", -1);
+        for (int index = 0; index < parameters.length; index++) {
+            if (!parameters[index].isEmpty()) {
+                take(parameters[index], index + 1, query);
+            }
+        }
         jdbcUrl = "jdbc:postgresql://" + parts.group("hosts") + "/"
                 + Objects.requireNonNullElse(parts.group("name"), "") + query;
         requireKnownChoices(settings(new Properties()));
@@ -64,14 +76,22 @@ public final class DatabaseUrl {
 
     /** What the URL says overrides the defaults. */
     Connection connect(Properties defaults) throws SQLException {
-        Properties settings = over(defaults);
-        PGProperty.SOCKET_FACTORY.set(settings, TimedSockets.class.getName());
-        return Objects.requireNonNull(new Driver().connect(jdbcUrl, settings));
+        return new DatabaseHosts(this).connect(defaults);
     }
 
-    /** Returns all that the driver will go by. */
+    /** Returns what the URL, the defaults and the driver's own files say. */
     Properties settings(Properties defaults) {
-        Properties settings = Driver.parseURL(jdbcUrl, over(defaults));
+        return parse(jdbcUrl, defaults);
+    }
+
+    /** Does the same as if the URL named only this one of its hosts. */
+    Properties settingsAt(String host, String port, Properties defaults) {
+        String only = "PGHOST=" + URLEncoder.encode(host, StandardCharsets.UTF_8) + "&PGPORT=" + port;
+        return parse(jdbcUrl + (jdbcUrl.contains("?") ? "&" : "?") + only, defaults);
+    }
+
+    private Properties parse(String url, Properties defaults) {
+        Properties settings = Driver.parseURL(url, over(defaults));
         if (settings == null) {
             throw malformed();
         }
@@ -85,7 +105,7 @@ public final class DatabaseUrl {
         return settings;
     }
 
-    private void take(String parameter, StringJoiner query) {
+    private void take(String parameter, int place, StringJoiner query) {
         String[] nameAndValue = parameter.split("=", 2);
         String name = nameAndValue[0];
         String value = nameAndValue.length == 2 ? nameAndValue[1] : "";
@@ -97,8 +117,12 @@ public final class DatabaseUrl {
             throw new SetupException("the database must be reached by TCP, and not by a Unix socket. Name its host");
         } else if (RENAMED.containsKey(name)) {
             query.add(RENAMED.get(name).getName() + "=" + value.replace("read-write", "primary"));
-        } else {
+        } else if (PGProperty.forName(name) != null || ALSO_KNOWN.contains(name)) {
             query.add(parameter);
+        } else {
+            throw new SetupException("parameter " + place
+                    + " of the database's URL is not one of the JDBC driver's, which would ignore it. Correct it or leave it out."
+                    + " A password file is named by PGPASSFILE");
         }
     }
 

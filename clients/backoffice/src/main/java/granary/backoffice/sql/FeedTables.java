@@ -89,6 +89,8 @@ final class FeedTables implements AutoCloseable {
         var settings = new Properties();
         PGProperty.APPLICATION_NAME.set(settings, "granary follow");
         PGProperty.SOCKET_TIMEOUT.set(settings, SILENCE_SECONDS);
+        // Hanging up would leave the statement and its session waiting at the server, so it is cancelled before that.
+        PGProperty.QUERY_TIMEOUT.set(settings, PGProperty.SOCKET_TIMEOUT.getInt(url.settings(settings)) * 3 / 4);
         // Behind a pooler in transaction mode, a statement's name may be unknown to the next server connection, or
         // taken.
         PGProperty.PREPARE_THRESHOLD.set(settings, 0);

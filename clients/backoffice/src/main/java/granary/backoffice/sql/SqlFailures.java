@@ -54,6 +54,7 @@ final class SqlFailures {
         return switch (failure.getCause()) {
             case null -> String.valueOf(failure.getMessage());
             case UnknownHostException unknown -> "its name does not resolve: " + unknown.getMessage();
+            case FileNotFoundException _ -> failure.getMessage() + " See 'sslrootcert' in docs/sql.md";
             case Throwable cause
             when cause.getMessage() != null -> failure.getMessage() + " (" + cause.getMessage() + ")";
             case Throwable _ -> String.valueOf(failure.getMessage());

@@ -7,6 +7,8 @@ import granary.runtime.SetupException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,9 +16,11 @@ import java.util.List;
 import java.util.Properties;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +65,40 @@ class DatabaseUrlTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        postgresql://db.example/ledger                             | verify-full
+        postgresql://localhost,[::1],127.0.0.2,192.0.2.1/ledger    | null null null verify-full
+        postgresql://localhost/ledger?host=db.example              | verify-full
+        postgresql://127.0.0.1.example/ledger                      | verify-full
+        postgresql://db.example/ledger?sslmode=disable             | disable
+        postgresql://db.example/ledger?sslmode=require&sslrootcert=ca | verify-ca
+        """)
+    void aHostBeyondLoopbackIsVerifiedUnlessTheUrlSaysOtherwise(String url, String modes) {
+        assertThat(ofEachAttempt(url, "sslmode")).isEqualTo(modes);
+    }
+
+    /** B2710. */
+    @Test
+    void eachHostHasItsOwnLineOfThePasswordFile(@TempDir Path dir) throws IOException {
+        Path file =
+                Files.writeString(dir.resolve("pgpass"), "one:5432:ledger:ann:a\n\\:\\:1:6432:*:ann:b\n*:*:*:*:c\n");
+        System.setProperty("org.postgresql.pgpassfile", file.toString());
+        try {
+            assertThat(ofEachAttempt("postgresql://ann@one,[::1]:6432,other/ledger", "password"))
+                    .isEqualTo("a b c");
+        } finally {
+            System.clearProperty("org.postgresql.pgpassfile");
+        }
+    }
+
+    private static String ofEachAttempt(String url, String setting) {
+        return new DatabaseHosts(new DatabaseUrl(url))
+                .attempts(new Properties()).stream()
+                        .map(settings -> String.valueOf(settings.getProperty(setting)))
+                        .collect(Collectors.joining(" "));
+    }
+
     @Test
     void postgresqlsOwnParametersAreHeeded() {
         var defaults = new Properties();
@@ -85,6 +123,9 @@ class DatabaseUrlTest {
                 "postgresql://db:99999/ledger?password=hidden",
                 "postgresql://db/ledger?sslmode=strict&password=hidden",
                 "postgresql:///ledger?host=/run/postgresql&password=hidden",
+                "postgresql://db/ledger?password=half&hidden",
+                "postgresql://db/ledger?sslcrl=revoked.pem&password=hidden",
+                "postgresql://db/ledger?hostaddr=127.0.0.2&password=hidden",
                 "postgresql://ann:hidden/ledger",
                 "postgresql://ann:12/hidden@db/ledger",
                 "postgresql://ann:12?hidden@db/ledger",
