@@ -70,6 +70,18 @@ class LaunchTest {
         assertThat(command.waitFor()).isEqualTo(ExitCode.BAD_INPUT);
     }
 
+    /** B2708. With this value the C library translates nothing, whatever the locale. */
+    @Test
+    void theSystemsErrorsAreNotTranslated() throws IOException {
+        Path java = Files.writeString(jvmFiles.resolve("java"), "#!/bin/sh\necho \"$LANGUAGE\"\n");
+        assertThat(java.toFile().setExecutable(true)).isTrue();
+        var launch =
+                new ProcessBuilder("bash", "../../scripts/launch", java.toString(), "", jvmFiles.toString(), "node");
+        launch.environment().put("LANGUAGE", "de");
+
+        assertThat(launch.start().getInputStream()).hasContent("C");
+    }
+
     /** By itself such a JVM ends with 1, which says of a payment that it was refused (B127). */
     @Test
     @EnabledOnOs(OS.LINUX)
