@@ -14,6 +14,9 @@ import java.util.HexFormat;
 public final class KeyFile {
     public static final int BYTES = 32;
 
+    private static final int SETGID = 1 << 10;
+    private static final int OPEN_TO_OTHERS = 0b111;
+
     private KeyFile() {}
 
     public static byte[] newSecret() {
@@ -37,7 +40,7 @@ public final class KeyFile {
 
     /**
      * Refuses a file that is open to anybody but its owner. Its group may read one that nobody may write, which is how
-     * Kubernetes mounts a secret for a process that is not root.
+     * Kubernetes mounts a secret for a process that is not root. So may the group of a {@linkplain #isVolumeOfGroup volume}.
      */
     public static String privateText(Path file) {
         try {
@@ -51,9 +54,21 @@ public final class KeyFile {
         }
     }
 
+    /**
+     * Whether the file or folder is closed to all but its owner and the group for which its volume is mounted. At each mount,
+     * Kubernetes' {@code fsGroup} opens every file to that group, and gives every folder the setgid bit.
+     */
+    public static boolean isVolumeOfGroup(Path path) throws IOException {
+        Path real = path.toRealPath();
+        Path folder = Files.isDirectory(real) ? real : real.resolveSibling(".");
+        return ((int) Files.getAttribute(real, "unix:mode") & OPEN_TO_OTHERS) == 0
+                && ((int) Files.getAttribute(folder, "unix:mode") & SETGID) != 0
+                && Files.getAttribute(real, "unix:gid").equals(Files.getAttribute(folder, "unix:gid"));
+    }
+
     private static void requirePrivate(Path file) throws IOException {
         String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
-        if (!mode.endsWith("------") && !mode.equals("r--r-----")) {
+        if (!mode.endsWith("------") && !mode.equals("r--r-----") && !isVolumeOfGroup(file)) {
             throw new SetupException(
                     "the key file %s is open to others than its owner (%s). Run: chmod 600 %s, or mount it with mode 0440"
                             .formatted(file, mode, file));

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +39,22 @@ class KeyFileTest {
         assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8)).contains("IOException", "KeyFile.create");
         assertThat(writer.waitFor()).isOne();
         assertThat(dir).isEmptyDirectory();
+    }
+
+    /** B2710. */
+    @Test
+    void onlyTheGroupOfAMountedVolumeMayShareAKey() throws IOException {
+        Path file = dir.resolve("token");
+        byte[] secret = KeyFile.newSecret();
+        KeyFile.create(file, secret);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+        assertThatThrownBy(() -> KeyFile.read(file)).hasMessageContaining("open to others");
+
+        Files.setAttribute(dir, "unix:mode", Integer.parseInt("2775", 8));
+        assertThat(KeyFile.read(file)).isEqualTo(secret);
+
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-r--"));
+        assertThatThrownBy(() -> KeyFile.read(file)).hasMessageContaining("open to others");
     }
 
     @Test

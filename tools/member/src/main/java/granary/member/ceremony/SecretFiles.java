@@ -2,6 +2,7 @@ package granary.member.ceremony;
 
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Signer;
+import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
@@ -44,6 +45,7 @@ final class SecretFiles {
     static void requirePrivate(Path folder) {
         try {
             if (!OWNER_ONLY.containsAll(Files.getPosixFilePermissions(folder))
+                    && !KeyFile.isVolumeOfGroup(folder)
                     && !Files.getFileStore(folder).isReadOnly()) {
                 throw new SetupException(
                         "%s is open to others than its owner. Run: chmod 700 %s".formatted(folder, folder));
