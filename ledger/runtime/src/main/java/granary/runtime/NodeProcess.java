@@ -14,6 +14,7 @@ import granary.runtime.link.ConnectionHook;
 import granary.runtime.metrics.OperatorHttpServer;
 import granary.runtime.monitor.DefaultLogging;
 import granary.runtime.monitor.Release;
+import granary.runtime.monitor.StandardError;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class NodeProcess {
             ConnectionHook hook,
             BiFunction<Host, Disk, NodeMachine> factory)
             throws InterruptedException {
+        StandardError.detach();
         DefaultLogging.enableInfoLevel();
         NodeId self = identity.self();
         NodeHost host;
@@ -71,8 +73,10 @@ public final class NodeProcess {
         }
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stopAtOnce(self, cause));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            host.close();
-            LOG.info("{} has stopped", self);
+            BoundedStop.run(() -> {
+                host.close();
+                LOG.info("{} has stopped", self);
+            });
             // Left alone, the JVM would report the signal, and a supervisor would take that for a failure.
             Runtime.getRuntime().halt(0);
         }));
@@ -114,6 +118,7 @@ public final class NodeProcess {
                         self,
                         cause);
             }
+            StandardError.awaitLastLines();
         } finally {
             Runtime.getRuntime().halt(unreadable || tooOld ? UNREADABLE_DATA : BROKEN);
         }

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Function;
  */
 public final class Batcher<T, R> {
     private final Function<List<T>, R> work;
+    private final Executor runner;
     private Set<Waiter<T, R>> waiting = new LinkedHashSet<>();
     private boolean running;
 
@@ -27,7 +29,13 @@ public final class Batcher<T, R> {
 
     /** The work may block. Its result, or what it throws, is that of every item in its batch. */
     public Batcher(Function<List<T>, R> work) {
+        this(work, Thread::startVirtualThread);
+    }
+
+    /** Work on files needs real threads. A virtual one that hangs there keeps its carrier from all others. */
+    Batcher(Function<List<T>, R> work, Executor runner) {
         this.work = work;
+        this.runner = runner;
     }
 
     /** A caller that gives up makes the future fail, and its item is then dropped unless its batch has begun. */
@@ -37,7 +45,7 @@ public final class Batcher<T, R> {
             waiting.add(waiter);
             if (!running) {
                 running = true;
-                Thread.startVirtualThread(this::drain);
+                runner.execute(this::drain);
             }
         }
         var _ = waiter.result.whenComplete((_, failure) -> {

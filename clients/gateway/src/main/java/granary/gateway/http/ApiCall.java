@@ -40,6 +40,8 @@ public final class ApiCall {
     private static final int MAX_WAIT_SECONDS = 120;
     private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
+    private static final Duration LEAST_LOG_PATIENCE = Duration.ofSeconds(2);
+
     private static final int HASH_DIGITS = 64;
     private static final int ROUTE_HASH_DIGITS = 16;
 
@@ -124,7 +126,10 @@ public final class ApiCall {
      */
     public void logSignatures(List<TransactionKey> signed) {
         admission.logSignature(
-                notes.caller(), signatureLine(signed, HASH_DIGITS), bodyLength + STORED_BYTES * signed.size());
+                notes.caller(),
+                signatureLine(signed, HASH_DIGITS),
+                bodyLength + STORED_BYTES * signed.size(),
+                logPatience());
     }
 
     /**
@@ -136,7 +141,12 @@ public final class ApiCall {
         ObjectNode line = signatureLine(signed, ROUTE_HASH_DIGITS);
         int bytes = Json.bytes(line).length + 1;
         allow.accept(bytes);
-        admission.logSignature(notes.caller(), line, bytes);
+        admission.logSignature(notes.caller(), line, bytes, logPatience());
+    }
+
+    /** A wait that is merely used up must not look like a failed disk. */
+    private Duration logPatience() {
+        return Collections.max(List.of(timeLeft(), LEAST_LOG_PATIENCE));
     }
 
     /** Must be called before a note is sent that has no line in the log. */

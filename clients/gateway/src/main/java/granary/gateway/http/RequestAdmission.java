@@ -200,9 +200,9 @@ public final class RequestAdmission {
         }
     }
 
-    void logSignature(ApiCaller caller, JsonNode line, long storedBytes) {
+    void logSignature(ApiCaller caller, JsonNode line, long storedBytes, Duration patience) {
         store(caller, storedBytes);
-        if (!log.signature(line)) {
+        if (!log.signature(line, patience)) {
             throw Problem.JOURNAL_FAILED.because("it cannot write its access log, and signs nothing until it can");
         }
     }

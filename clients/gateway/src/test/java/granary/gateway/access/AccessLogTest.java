@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Gatherers;
@@ -14,10 +15,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.IntNode;
 
 class AccessLogTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
     @TempDir
     Path dir;
 
@@ -40,7 +46,7 @@ class AccessLogTest {
     void aLogThatHasFailedIsNotMendedUntilItsFolderTakesBytes() throws IOException {
         var log = new AccessLog(dir, 100);
         Path folder = Files.createFile(dir.resolve("signatures"));
-        assertThat(log.signature(IntNode.valueOf(1))).isFalse();
+        assertThat(log.signature(IntNode.valueOf(1), PATIENCE)).isFalse();
         Files.delete(folder);
 
         Path obstacle = Files.createDirectories(folder.resolve(AccessLog.PROBE));
@@ -51,6 +57,40 @@ class AccessLogTest {
         assertThat(obstacle).doesNotExist();
     }
 
+    /** B2705. Opening a file waits while another process has a lease on it, as it does on a frozen disk. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void nobodyWaitsForADiskThatHangsAndTheLinesAreWrittenAfterwards() throws IOException {
+        var log = new AccessLog(dir, 100);
+        log.signature(IntNode.valueOf(1), PATIENCE);
+        Path requests =
+                Files.createFile(Files.createDirectory(dir.resolve("requests")).resolve("operator.jsonl"));
+        Process lessee =
+                new ProcessBuilder("python3", "-c", """
+            import fcntl, glob, signal, sys
+            signal.signal(signal.SIGIO, signal.SIG_IGN)
+            files = [open(name) for name in glob.glob('*/*.jsonl')]
+            print([fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK) for file in files], flush=True)
+            sys.stdin.read()
+            """).directory(dir.toFile()).start();
+        try {
+            assertThat(lessee.inputReader().readLine()).isEqualTo("[0, 0]");
+
+            log.request(ApiCaller.OPERATOR, IntNode.valueOf(2));
+            while (log.takesSignatures()) {
+                assertThat(log.signature(IntNode.valueOf(3), Duration.ofMillis(100)))
+                        .isFalse();
+            }
+        } finally {
+            lessee.destroy();
+        }
+
+        assertThat(log.signature(IntNode.valueOf(4), PATIENCE)).isTrue();
+        log.close();
+        assertThat(requests).hasContent("2");
+    }
+
     @Test
     void eachOfManySignaturesIsInTheFileOnceWhenItsCallReturns() {
         var log = new AccessLog(dir, 100);
@@ -59,7 +99,7 @@ class AccessLogTest {
                         .boxed()
                         .gather(Gatherers.mapConcurrent(
                                 200,
-                                line -> log.signature(IntNode.valueOf(line))
+                                line -> log.signature(IntNode.valueOf(line), PATIENCE)
                                         ? Collections.frequency(signatureLines(), line.toString())
                                         : 0)))
                 .hasSize(200)
@@ -73,7 +113,7 @@ class AccessLogTest {
 
         assertThat(IntStream.range(0, 200)
                         .boxed()
-                        .gather(Gatherers.mapConcurrent(200, line -> log.signature(IntNode.valueOf(line)))))
+                        .gather(Gatherers.mapConcurrent(200, line -> log.signature(IntNode.valueOf(line), PATIENCE))))
                 .containsOnly(false);
         assertThat(log.failures()).isEqualTo(200);
     }

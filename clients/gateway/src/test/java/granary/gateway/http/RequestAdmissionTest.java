@@ -9,6 +9,7 @@ import granary.gateway.access.DiskReserve;
 import granary.gateway.access.Permission;
 import granary.gateway.access.TokenGrant;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +28,7 @@ class RequestAdmissionTest {
             var caller = new ApiCaller("payroll", TokenGrant.unlimited(Permission.SIGN));
 
             assertThatExceptionOfType(ProblemException.class)
-                    .isThrownBy(() -> admission.logSignature(caller, Json.object(), 1001))
+                    .isThrownBy(() -> admission.logSignature(caller, Json.object(), 1001, Duration.ofMinutes(1)))
                     .matches(refusal -> refusal.is(Problem.OVER_QUOTA));
         }
 

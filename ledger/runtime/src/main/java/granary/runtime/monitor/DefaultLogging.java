@@ -4,8 +4,6 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.core.spi.ContextAwareBase;
-import java.nio.file.Path;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +38,8 @@ public final class DefaultLogging extends ContextAwareBase implements Configurat
                 || DefaultLogging.class.getResource("/logback.xml") != null) {
             return ExecutionStatus.INVOKE_NEXT_IF_ANY;
         }
-        Optional<LogFile> file =
-                Optional.ofNullable(System.getenv(FILE_VARIABLE)).map(Path::of).map(LogFile::new);
-        var appender = new SanitizingAppender(text -> {
-            file.ifPresent(LogFile::rollIfFull);
-            System.err.print(text);
-        });
+        // A server replaces that stream later. See StandardError.
+        var appender = new SanitizingAppender(text -> System.err.print(text));
         appender.setContext(context);
         appender.start();
         var root = context.getLogger(Logger.ROOT_LOGGER_NAME);

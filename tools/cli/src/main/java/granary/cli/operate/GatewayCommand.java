@@ -15,7 +15,9 @@ import granary.localnet.LocalNetwork;
 import granary.member.ceremony.MemberFolder;
 import granary.member.node.HostAndPort;
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.runtime.BoundedStop;
 import granary.runtime.SetupException;
+import granary.runtime.monitor.StandardError;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -76,10 +78,11 @@ public final class GatewayCommand extends BaseCommand {
 
         @Override
         public Integer call() {
+            StandardError.detach();
             GatewayConfig settings = GatewayConfig.of(common.dir());
             GatewayConfig config = listen == null ? settings : settings.listeningAt(HostAndPort.parse(listen));
             try (Gateway gateway = Gateway.start(config, credentials(config))) {
-                Runtime.getRuntime().addShutdownHook(new Thread(gateway::close));
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> BoundedStop.run(gateway::close)));
                 common.progress("The gateway is at %s://%s. Its token is in %s."
                         .formatted(config.scheme(), config.listen(), config.tokenFile()));
                 gateway.awaitEnd();

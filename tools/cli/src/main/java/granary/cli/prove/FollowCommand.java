@@ -16,6 +16,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
 import granary.runtime.DirectoryFile;
 import granary.runtime.SetupException;
+import granary.runtime.monitor.StandardError;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ import picocli.CommandLine.Parameters;
         description = "Keep a member's proven entries in PostgreSQL, with no gap and no repeat.",
         footer = {
             "",
-            "  granary follow 'postgresql://granary@db.example.org/ledger?sslmode=verify-full'",
+            "  granary follow 'postgresql://granary@db.example.org/ledger?sslrootcert=ca.pem'",
             "",
             "The password goes in ~/.pgpass, or the file that PGPASSFILE names. It makes the tables",
             "granary_entries and granary_feeds, goes on from where they end, and outlasts any outage.",
@@ -61,6 +62,7 @@ public final class FollowCommand extends BaseCommand implements Callable<Integer
 
     @Override
     public Integer call() throws InterruptedException {
+        StandardError.detach();
         var url = new DatabaseUrl(database);
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
             int member = memberOption.orSelf(ledger);

@@ -13,7 +13,7 @@ import org.tomlj.Toml;
 /**
  * A node's configuration, as read from its TOML file.
  *
- * @param listen empty for the address at which its peers dial it
+ * @param listen empty for where {@link HostAndPort#forCallers} says
  * @param metrics where it serves metrics and health checks; empty for the usual place on loopback
  * @param sharedMachine whether other nodes run beside it, so that it should use less memory and compile less
  * @param indexing whether an executor keeps the index behind statements and feeds
@@ -104,7 +104,7 @@ public record NodeConfig(
                 # the process, lie outside the data, and never be restored from a backup. Move the mark there before you change this.
                 %s
 
-                # Where to listen, if not at the address that peers dial: behind NAT, say, or on every interface.
+                # Where to listen, if not at the IP address that peers dial, or on every interface if they dial a name.
                 %s
 
                 # Where to serve /metrics, /health and /ready, if not on loopback at 6000 above this node's port.
