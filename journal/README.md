@@ -5,7 +5,7 @@ classes had at the time; [the note on names](names.md) gives the present ones. T
 
 | | |
 |---|---|
-| The whole | [three layers](three-layers.md), [one requester](requester.md), [lanes and the bound](lanes.md), [its rules in full](rules-of-the-bound.md), [three replicas](three-replicas.md), [the first upgrade](first-upgrade.md), [the waits that still miss](remaining-waits.md), [machines and ports](ports.md), [the runtime](runtime.md), [receipts](receipts.md), [metering](metering.md), [what is written by hand](written-by-hand.md) |
+| The whole | [three layers](three-layers.md), [one requester](requester.md), [lanes and the bound](lanes.md), [its rules in full](rules-of-the-bound.md), [three replicas](three-replicas.md), [the first upgrade](first-upgrade.md), [the waits that still miss](remaining-waits.md), [machines and ports](ports.md), [the runtime](runtime.md), [proxies, names and the release](surroundings.md), [receipts](receipts.md), [metering](metering.md), [what is written by hand](written-by-hand.md) |
 | Arithmetic | [the signature rule](signature-rule.md), [batch verification](batch-verification.md), [lists or BLS](certificate-signatures.md), [the erasure code](erasure-code.md) |
 | Storage | [the batch budget](batch-budget.md), [batch size](batch-size.md), [healing](healing.md), [packs](packs.md), [salvage](salvage.md) |
 | Ordering | [Simplex](simplex.md), [collecting votes](vote-collection.md), [leader timers](leader-timers.md), [early acknowledgements and proposals](early-ticks.md), [the fence](fence.md), [recovery from the executors' logs](recovery-from-logs.md), [recovery as a change of epoch](epoch-recovery.md), [replacing nodes under load](replacing-under-load.md), [epochs](epochs.md), [their design](epochs-design.md), [their verifiers](epoch-verifiers.md), [their links](epoch-links.md), [storage and execution](epoch-data.md), [their ordering and commands](epoch-ordering.md), [members and observers](epoch-members.md), [upgrades](epoch-upgrades.md), [the size of receipts](epoch-receipts.md), [attempts on them](attempts-on-epochs.md) |

@@ -1478,3 +1478,8 @@ A second reader found that as strict about what is promised, though a few needle
 
 `BlockLogTest` demanded that executors which begin at a checkpoint of 0.2.0 save while they fetch the older chain. [B2501](bugs/B2501-no-recovery-without-the-chain.md)'s second fix reverses that rule.
 The test now demands that they save nothing until they have the chain, and then save the same transfer. `RecoveryWithoutTheChainTest` went with the code that it tested.
+
+## Connections that outlive their clients
+
+`LinkLimitsTest.connectionsThatOutliveTheirClientsGiveWayToANewOneButTheOldestStaysWhileItSpeaks` let 63 running but idle clients stand for abandoned connections. That they gave way was [B2704](bugs/B2704-crowded-out-gateway-said-ready.md).
+It now uses 63 bare connections, which behave as those of 0.4.0 do, and asserts the same. `ProxiedLinksTest` has the case of today's clients behind a proxy that keeps their connections. It awaits a second reader.

@@ -594,6 +594,15 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` names the retired key | fixed |
 | [B2647](B2647-a-losing-follower-exited-in-a-restore.md) | A follower that had lost every race exited during a restore | fixed |
 | [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
+| [B2701](B2701-release-lacked-a-module.md) | The installed release crashed on a payment across banks | fixed |
+| [B2702](B2702-release-lacked-charsets.md) | The installed release refused an encoding that the checkout pays | fixed |
+| [B2704](B2704-crowded-out-gateway-said-ready.md) | Another program's connections stopped a gateway's payments while `/ready` said 200 | fixed |
+| [B2705](B2705-work-waited-for-a-log.md) | Work waited for a log, with no bound | fixed |
+| [B2706](B2706-dead-links-behind-a-proxy.md) | Behind a TCP proxy, dead links stopped payments for 16 minutes | fixed |
+| [B2707](B2707-ready-but-unreachable.md) | A node said `ready` while nobody else could reach it | fixed |
+| [B2708](B2708-errors-in-german.md) | In German, a node with a missing file stayed halted | fixed |
+| [B2709](B2709-follow-piled-up-sessions.md) | `follow` used up a database's connections | fixed |
+| [B2710](B2710-settings-only-in-simplest-form.md) | A volume with `fsGroup`, and a password file with two hosts, did not work | fixed |
 
 ## What the fixes cost together
 
