@@ -1,9 +1,12 @@
 package granary.runtime.link;
 
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.ClientId;
+import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.Role;
 import granary.protocol.membership.Address;
 import java.util.Collection;
 import java.util.List;
@@ -59,7 +62,8 @@ final class Reachability {
     }
 
     Optional<String> doubt() {
-        return (!everReached || isOverdue()) && !witnesses().isEmpty() ? Optional.of(inWords()) : Optional.empty();
+        boolean isInDoubt = (!everReached || isOverdue()) && links.roster().self() instanceof NodeId;
+        return isInDoubt && !witnesses().isEmpty() ? Optional.of(inWords()) : Optional.empty();
     }
 
     private boolean isOverdue() {
@@ -68,7 +72,7 @@ final class Reachability {
 
     /** There are none unless one of them must be honest, as while nearly all members still run release 0.4. */
     private List<Link> witnesses() {
-        if (!(links.roster().self() instanceof NodeId)) {
+        if (links.roster().self() instanceof ClientId) {
             return List.of();
         }
         List<Link> able = open.stream()
@@ -82,11 +86,16 @@ final class Reachability {
         return hasAnHonestOne ? able : List.of();
     }
 
+    /** A newcomer asks any node, so that it is not in doubt at the moment when it takes its seat. */
     private boolean isOfAnotherMember(Peer peer) {
-        return links.roster().self() instanceof NodeId self
-                && peer instanceof NodeId other
-                && links.epoch().seat(self).member()
-                        != links.epoch().seat(other).member();
+        return peer instanceof NodeId other
+                && switch (links.roster().self()) {
+                    case NodeId self ->
+                        links.epoch().seat(self).member()
+                                != links.epoch().seat(other).member();
+                    case Guest guest -> guest.role() == Role.NEWCOMER;
+                    default -> false;
+                };
     }
 
     private String inWords() {
