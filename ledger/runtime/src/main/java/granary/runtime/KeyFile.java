@@ -15,7 +15,6 @@ public final class KeyFile {
     public static final int BYTES = 32;
 
     private static final int SETGID = 1 << 10;
-    private static final int OPEN_TO_OTHERS = 0b111;
 
     private KeyFile() {}
 
@@ -61,13 +60,17 @@ public final class KeyFile {
     public static boolean isVolumeOfGroup(Path path) throws IOException {
         Path real = path.toRealPath();
         Path folder = Files.isDirectory(real) ? real : real.resolveSibling(".");
-        return ((int) Files.getAttribute(real, "unix:mode") & OPEN_TO_OTHERS) == 0
+        return modeOf(real).endsWith("---")
                 && ((int) Files.getAttribute(folder, "unix:mode") & SETGID) != 0
                 && Files.getAttribute(real, "unix:gid").equals(Files.getAttribute(folder, "unix:gid"));
     }
 
+    private static String modeOf(Path path) throws IOException {
+        return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+    }
+
     private static void requirePrivate(Path file) throws IOException {
-        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+        String mode = modeOf(file);
         if (!mode.endsWith("------") && !mode.equals("r--r-----") && !isVolumeOfGroup(file)) {
             throw new SetupException(
                     "the key file %s is open to others than its owner (%s). Run: chmod 600 %s, or mount it with mode 0440"
