@@ -2,7 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { hash } from '../src/codec/layout.ts';
 import { Genesis, MalformedError, toHex } from '../src/index.ts';
-import { GENESIS, GENESIS_JSON, sampleKey } from './vectors.ts';
+import { GENESIS, GENESIS_JSON, repositoryFile, sampleKey } from './vectors.ts';
 
 async function signedBy(name: string): Promise<string> {
   const signature = toHex(await sampleKey(name).sign(GENESIS.bytesToSign('genesis', hash, GENESIS.network)));
@@ -45,4 +45,23 @@ test('a genesis file that was changed is refused, unless only an address was', (
     assert.throws(() => Genesis.inspect(GENESIS_JSON.replace(before, after)), MalformedError, after);
   }
   assert.equal(Genesis.inspect(GENESIS_JSON.replace('7600', '7700')).genesis.network, GENESIS.network);
+});
+
+test('a genesis of version 3 names the keys that govern', () => {
+  const genesis = Genesis.parse(repositoryFile('docs/vectors/version-3/genesis.json'));
+
+  genesis.learn([repositoryFile('docs/vectors/version-3/handover.hex').trim()]);
+
+  assert.equal(genesis.epoch.number, 1);
+  assert.equal(genesis.trial, false);
+});
+
+test('an unsafe genesis is refused even if all have signed it', () => {
+  const file = (name: string): string => repositoryFile(`docs/vectors/version-3/${name}.json`);
+
+  assert.equal(Genesis.parse(file('trial')).trial, true);
+  assert.throws(() => Genesis.parse(file('undeclared-trial')), /not declared a trial/);
+  assert.throws(() => Genesis.parse(file('client-key-governs')), /no governance key/);
+  assert.throws(() => Genesis.parse(JSON.stringify({ ...JSON.parse(file('trial')), trial: undefined })), /changed/);
+  assert.throws(() => Genesis.inspect(JSON.stringify({ ...JSON.parse(GENESIS_JSON), trial: true })), /version 3/);
 });

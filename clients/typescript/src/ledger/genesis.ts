@@ -25,7 +25,7 @@ import {
   u16,
 } from '../codec/layout.ts';
 import { verifySignature } from '../crypto/ed25519.ts';
-import { hashOf } from '../crypto/hash.ts';
+import { hashOf, ZERO_HASH } from '../crypto/hash.ts';
 import type { Committee } from '../crypto/quorum.ts';
 import { holds, wellFormed } from '../errors.ts';
 import {
@@ -71,9 +71,18 @@ const Founding = struct({
   accountsHash: hash,
   capacity: Capacity,
 });
-type Founding = ValueOf<typeof Founding> & { volumeBlocks: number };
 
-/** The length of a volume is hashed only if it is not the standard one. */
+/** What version 3 appends. The keys are a pair for each member, and a missing observer's is all zeros. */
+const Additions = struct({
+  volumeBlocks: i32,
+  trial: u8,
+  keys: rest(struct({ governanceKey: publicKey, observerKey: publicKey })),
+});
+type Founding = ValueOf<typeof Founding> & ValueOf<typeof Additions>;
+
+const WithAdditions = struct({ founding: Founding, additions: Additions });
+
+/** In version 2, the length of a volume is hashed only if it is not the standard one. */
 const WithShortVolumes = struct({ founding: Founding, volumeBlocks: i32 });
 
 /**
@@ -86,28 +95,31 @@ export class Genesis {
   readonly name: string;
   readonly createdMillis: number;
   readonly timing: Timing;
+  /** Whether the founders agreed that one member may own enough nodes to forge results. Keep nothing of value on a trial. */
+  readonly trial: boolean;
   readonly #founding: Founding;
   #epochs: readonly Epoch[];
 
   private constructor(founding: Founding) {
-    const { volumeBlocks } = founding;
-    this.network =
-      volumeBlocks === STANDARD_VOLUME_BLOCKS
-        ? hashOf('genesis', Founding, founding)
-        : hashOf('genesis', WithShortVolumes, { founding, volumeBlocks });
+    this.network = networkOf(founding);
+    this.trial = founding.trial === 1;
     this.name = founding.name;
     this.createdMillis = founding.createdMillis;
     this.timing = founding.timing;
     this.#founding = founding;
-    const members = founding.members.map((member) => ({ ...member, governanceKey: member.clientKey }));
+    const members = founding.members.map((member, at) => ({
+      ...member,
+      governanceKey: founding.keys[at]?.governanceKey ?? member.clientKey,
+    }));
     const terms = { ...founding, members, parameters: encode(Capacity, founding.capacity) };
     this.#epochs = [Epoch.first(this.network, founding.createdMillis, terms)];
   }
 
-  /** Reads the text of `genesis.json`, and refuses it unless every member has signed it. */
+  /** Reads the text of `genesis.json`, and refuses it unless every member has signed it and it is safe. */
   static parse(json: string): Genesis {
     const { genesis, missing } = Genesis.inspect(json);
     wellFormed(missing.length === 0, `the genesis file lacks a valid signature from ${missing.join(', ')}`);
+    checkSafety(genesis.#founding);
     return genesis;
   }
 
@@ -183,10 +195,34 @@ export class Genesis {
   }
 }
 
+/** The members' keys other than their client keys. */
+function laterKeysOf({ keys, members }: Founding): Hex[] {
+  return keys.flatMap(({ governanceKey, observerKey }, at) => [
+    ...(governanceKey === members[at]?.clientKey ? [] : [governanceKey]),
+    ...(observerKey === ZERO_HASH ? [] : [observerKey]),
+  ]);
+}
+
+/** Whether it has anything that version 2 has no place for. Every later genesis that is safe does. */
+function hasAdditions(founding: Founding): boolean {
+  return founding.trial === 1 || laterKeysOf(founding).length > 0;
+}
+
+function networkOf(founding: Founding): Hex {
+  if (hasAdditions(founding)) {
+    return hashOf('genesis', WithAdditions, { founding, additions: founding });
+  }
+  const { volumeBlocks } = founding;
+  return volumeBlocks === STANDARD_VOLUME_BLOCKS
+    ? hashOf('genesis', Founding, founding)
+    : hashOf('genesis', WithShortVolumes, { founding, volumeBlocks });
+}
+
 function readFounding(file: JsonObject): Founding {
   const layers = ['ordering', 'storage', 'execution'];
   const header = ['protocol_version', 'network', 'name', 'created_millis', 'timing', 'accounts', 'accounts_hash'];
-  allowOnly(file, ...header, 'capacity', 'members', ...layers, 'payment_keys', 'volume_blocks', 'signatures');
+  allowOnly(file, ...header, 'capacity', 'members', ...layers, 'payment_keys', 'volume_blocks', 'trial', 'signatures');
+  wellFormed(file.trial === undefined || file.trial === true, 'trial can only be true');
   const timing = objectIn(file, 'timing');
   allowOnly(timing, 'id_window_millis', 'id_skew_millis', 'batch_lifetime_millis', 'tick_millis', 'delay_millis');
   return {
@@ -201,7 +237,7 @@ function readFounding(file: JsonObject): Founding {
       delayMillis: numberIn(timing, 'delay_millis'),
     },
     members: objectsIn(file, 'members').map((member) => {
-      allowOnly(member, 'name', 'client_key');
+      allowOnly(member, 'name', 'client_key', 'governance_key', 'observer_key');
       return { name: textIn(member, 'name'), clientKey: hexIn(member, 'client_key', 32) };
     }),
     ordering: readSeats(file, 'ordering'),
@@ -211,7 +247,16 @@ function readFounding(file: JsonObject): Founding {
     accountsHash: hexIn(file, 'accounts_hash', 32),
     capacity: readCapacity(objectIn(file, 'capacity')),
     volumeBlocks: file.volume_blocks === undefined ? STANDARD_VOLUME_BLOCKS : numberIn(file, 'volume_blocks'),
+    trial: file.trial ? 1 : 0,
+    keys: objectsIn(file, 'members').map(readLaterKeys),
   };
+}
+
+function readLaterKeys(member: JsonObject): Founding['keys'][number] {
+  const governanceKey = hexIn(member, member.governance_key === undefined ? 'client_key' : 'governance_key', 32);
+  const observerKey = member.observer_key === undefined ? undefined : hexIn(member, 'observer_key', 32);
+  wellFormed(governanceKey !== ZERO_HASH && observerKey !== ZERO_HASH, "a member's key is all zeros");
+  return { governanceKey, observerKey: observerKey ?? ZERO_HASH };
 }
 
 function readCapacity(capacity: JsonObject): Capacity {
@@ -251,7 +296,15 @@ function readSignatures(file: JsonObject, members: number): Map<number, Hex> {
 function checkFounding(founding: Founding): Founding {
   const { capacity, members, timing } = founding;
   const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
-  const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
+  const keys = [
+    ...members.map((member) => member.clientKey),
+    ...laterKeysOf(founding),
+    ...seats.map((seat) => seat.key),
+  ];
+  wellFormed(
+    founding.version !== FIRST_PROTOCOL_VERSION || !hasAdditions(founding),
+    'before version 3 a genesis has no trial, no governance keys and no observers',
+  );
   wellFormed(
     founding.version >= FIRST_PROTOCOL_VERSION && founding.version <= NEWEST_PROTOCOL_VERSION,
     'it is for another version of the protocol',
@@ -272,6 +325,23 @@ function checkFounding(founding: Founding): Founding {
     'a node belongs to no member',
   );
   return founding;
+}
+
+/** A ledger that was founded before these rules keeps running. */
+function checkSafety({ version, trial, members, keys, ordering, storage, execution }: Founding): void {
+  if (version === FIRST_PROTOCOL_VERSION) return;
+  members.forEach(({ name, clientKey }, at) => {
+    wellFormed(keys[at]?.governanceKey !== clientKey, `${name} has no governance key apart from its client key`);
+    const owned = (seats: Seats): number => seats.filter((seat) => seat.member === at).length;
+    const ownsTooMuch =
+      3 * owned(ordering) >= ordering.length ||
+      3 * owned(storage) > storage.length ||
+      3 * owned(execution) >= execution.length;
+    wellFormed(
+      trial === 1 || !ownsTooMuch,
+      `${name} owns more of a layer than it survives, and this is not declared a trial`,
+    );
+  });
 }
 
 function checkCapacity({ perSecond, reservations, dispersers }: Capacity, members: number, storageNodes: number): void {

@@ -84,6 +84,7 @@ public final class ClientMachine implements Machine {
     private final Host lifelongHost;
     private final Consumer<Verifier> entered;
     private final int networkTag;
+    private boolean onlyReads;
     private final PeerHealth peerHealth;
     private final LedgerClock ledger;
     private final ClockCheck clockCheck;
@@ -148,6 +149,7 @@ public final class ClientMachine implements Machine {
     private void beginEpoch(Optional<PresentHeight> earlier) {
         Epoch epoch = verifier.epoch();
         entered.accept(verifier);
+        onlyReads = ClientId.isObserver(epoch.clients().getOrDefault(memberKey.publicKey(), member));
         scope = new HostScope(lifelongHost);
         host = scope.host();
         peerHealth.enter(epoch);
@@ -199,7 +201,7 @@ public final class ClientMachine implements Machine {
 
     /** Submits a transaction. One that is already pending or done gets the same outcome, height and position. */
     public void submit(Transaction transaction, long timeoutMillis, Consumer<Answer> answer) {
-        if (ClientId.isObserver(member)) {
+        if (onlyReads) {
             answer.accept(new Answer.Invalid(transaction.key(), Fault.READ_ONLY));
             return;
         }

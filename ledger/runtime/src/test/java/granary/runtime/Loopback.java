@@ -45,6 +45,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -64,12 +65,17 @@ public final class Loopback implements AutoCloseable {
     private OperatorClient operator;
 
     public Loopback(Path dir) {
+        this(dir, UnaryOperator.identity());
+    }
+
+    public Loopback(Path dir, UnaryOperator<Genesis> change) {
         this.dir = dir;
         var members = List.of(
                 new Member("first", member(0).publicKey()),
                 new Member("second", member(1).publicKey()));
         var committees = Stream.of(Layer.values()).map(this::committee).toList();
-        genesis = new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccountsDigest(1, Hash.ZERO));
+        genesis = change.apply(
+                new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccountsDigest(1, Hash.ZERO)));
     }
 
     public static Signer key(Object name) {

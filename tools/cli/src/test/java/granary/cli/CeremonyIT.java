@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,8 @@ class CeremonyIT {
 
         membersSpendWithTheirOwnKeysAlone();
         whatTwoMembersMustSignGoesFromFolderToFolder();
+        aGatewaysFolderHasNoVote();
+        aMembersObserverReadsForItAndDoesNothingElse();
         aLostMachineIsReplaced(NodeId.ordering(1));
         aRestoredOrdererIsFenced(NodeId.ordering(2));
         assertThat(confirmed.join().get("nodes").valueStream())
@@ -87,6 +90,30 @@ class CeremonyIT {
         for (NodeId node : List.copyOf(running.keySet())) {
             stop(node);
         }
+    }
+
+    @Test
+    void oneMemberMayOwnALayerOnlyInADeclaredTrial() throws IOException {
+        Files.writeString(root.resolve("assets.csv"), "code,currency,scale,issuer\nEUR,euro,0,0\n");
+        Files.writeString(root.resolve("accounts.csv"), "serial,asset,balance\n0,EUR,1\n");
+        String offline = granary("charter key ~/offline.key").get("key").asString();
+        granary(
+                "ceremony init --network n --member bank --dir ~/bank --assets ~/assets.csv --accounts ~/accounts.csv --governance-key "
+                        + offline
+                        + IntStream.range(0, 12)
+                                .mapToObj(node ->
+                                        " --node %s=127.0.0.1:%d".formatted(Layer.values()[node % 3], 7000 + node))
+                                .collect(Collectors.joining()));
+        String assemble = "ceremony assemble ~/bank/description.json --out ~/public";
+
+        assertThat(granary(assemble, ExitCode.BAD_INPUT).toString()).contains("bank owns 4 of the 4 ordering nodes");
+        assertThat(root.resolve("public")).doesNotExist();
+        String hash = granary(assemble + " --trial").get("hash").asString();
+        assertThat(granary("ceremony sign ~/public/genesis.json --dir ~/bank --hash " + hash)
+                        .toString())
+                .contains("TRIAL");
+        assertThat(root.resolve("public/genesis.json")).content().contains("\"trial\" : true", offline);
+        assertThat(root.resolve("bank.governance.key")).doesNotExist();
     }
 
     private void holdCeremony() throws IOException {
@@ -152,6 +179,41 @@ class CeremonyIT {
         granary("trade submit ~/redeem.json" + mill);
 
         assertThat(granary("balance " + cash + mill).get("balance").asLong()).isEqualTo(650);
+    }
+
+    private void aGatewaysFolderHasNoVote() throws IOException {
+        copy("bank", "gateway", "member.key", "accounts.key", "genesis.json");
+
+        for (String kind : List.of("charter", "recovery")) {
+            String hash = granary("%s draft --dir ~/gateway --out ~/%s.json".formatted(kind, kind))
+                    .get("hash")
+                    .asString();
+            String sign = "%s sign ~/%s.json --hash %s --dir ~/".formatted(kind, kind, hash);
+            assertThat(granary(sign + "gateway", ExitCode.BAD_INPUT).toString()).contains("no member's governance key");
+            granary(sign + "bank");
+        }
+    }
+
+    private void aMembersObserverReadsForItAndDoesNothingElse() throws IOException {
+        copy("mill", "reader", "observer.key", "genesis.json");
+        String reader = " --timeout 150 --dir ~/reader";
+
+        JsonNode feed = granary("feed" + reader);
+        assertThat(feed.get("member").asInt()).isEqualTo(MEMBERS.indexOf("mill"));
+        assertThat(feed.get("entries")).isNotEmpty();
+        for (String command :
+                List.of("transfer --from 2 --to 0 --amount 1 --key ~/mill/accounts.key", "account freeze 2")) {
+            assertThat(granary(command + reader, ExitCode.BAD_INPUT).toString()).contains("observer");
+        }
+    }
+
+    private void copy(String member, String folder, String... files) throws IOException {
+        Path copy = Files.createDirectory(
+                root.resolve(folder),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        for (String file : files) {
+            Files.copy(root.resolve(member).resolve(file), copy.resolve(file));
+        }
     }
 
     private void aLostMachineIsReplaced(NodeId orderer) throws IOException {

@@ -117,6 +117,9 @@ class HsmKeysIT {
         assertThat(GenesisFile.readAgreed(genesis).network()).hasToString(hash);
         assertThat(List.of(dir.resolve("a/member.key"), dir.resolve("a/accounts.key")))
                 .allSatisfy(file -> assertThat(file).content().startsWith("pkcs11:"));
+        assertThat(hsm.pkcs11Tool("--list-objects"))
+                .as("a gateway knows this token's PIN")
+                .doesNotContain("governance", "observer");
     }
 
     @ParameterizedTest

@@ -184,9 +184,7 @@ class MembersIT {
         Terminal other;
         try (LocalNetwork network = LocalNetwork.open(granary.dir())) {
             AmendmentDraft draft = AmendmentDraft.read(file, network.genesis());
-            for (int signer = 0; signer < LATER; signer++) {
-                draft = draft.signedWith(network.clientKey(signer));
-            }
+            draft = network.keys().signedByAll(draft.verifier().epoch(), draft, AmendmentDraft::signedWith);
             draft.write(file);
             other = Terminal.ofMember(dir.resolve("other"), network, 7);
         }

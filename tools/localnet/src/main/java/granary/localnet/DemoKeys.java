@@ -5,6 +5,7 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Member;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import java.security.MessageDigest;
@@ -53,6 +54,21 @@ public final class DemoKeys {
         return seed("client", member);
     }
 
+    /** Returns the governance key of a member that was founded or admitted by release 0.5 or later. */
+    public Signer governance(int member) {
+        return Ed25519.SCHEME.signer(governanceSeed(member));
+    }
+
+    public byte[] governanceSeed(int member) {
+        return seed("governance", member);
+    }
+
+    /** Returns a new member with its first keys. */
+    Member member(int number, String name) {
+        return new Member(
+                name, memberClient(number).publicKey(), governance(number).publicKey());
+    }
+
     public Signer node(NodeId node) {
         return Ed25519.SCHEME.signer(nodeSeed(node));
     }
@@ -98,7 +114,9 @@ public final class DemoKeys {
     public <D> D signedByAll(Epoch epoch, D draft, BiFunction<D, Signer, D> signing) {
         D signed = draft;
         for (int member = 0; member < epoch.members().size(); member++) {
-            Signer key = clientIn(epoch, member).orElse(null);
+            Signer key = epoch.members().get(member).governsByClientKey()
+                    ? clientIn(epoch, member).orElse(null)
+                    : governance(member);
             if (key != null && epoch.members().get(member).governanceKey().equals(key.publicKey())) {
                 signed = signing.apply(signed, key);
             }

@@ -20,8 +20,7 @@ public record DemoMembers(NetworkPlan plan, DemoKeys keys) {
 
     public List<Member> members() {
         return IntStream.range(0, NetworkPlan.MEMBERS)
-                .mapToObj(member ->
-                        new Member(nameOf(member), keys.memberClient(member).publicKey()))
+                .mapToObj(member -> keys.member(member, nameOf(member)))
                 .toList();
     }
 

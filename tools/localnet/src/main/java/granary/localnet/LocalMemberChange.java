@@ -7,6 +7,8 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Member;
 import granary.runtime.SetupException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +23,10 @@ public record LocalMemberChange(
 
     MemberChange after(Epoch present, DemoKeys keys) {
         List<Member> members = present.members();
-        var firstKeys = new LinkedHashMap<String, PublicKey>();
+        var joining = new ArrayList<Member>();
         for (String name : admitted) {
-            PublicKey key = keys.memberClient(members.size() + firstKeys.size()).publicKey();
-            MalformedException.require(firstKeys.put(name, key) == null, name + " is named twice");
+            MalformedException.require(Collections.frequency(admitted, name) == 1, name + " is named twice");
+            joining.add(keys.member(members.size() + joining.size(), name));
         }
         var nextKeys = new LinkedHashMap<String, PublicKey>();
         for (String word : rekeyed) {
@@ -44,6 +46,6 @@ public record LocalMemberChange(
             }
             leaving.add(member.isPresent() ? members.get(member.getAsInt()).name() : word);
         }
-        return new MemberChange(firstKeys, nextKeys, leaving, observers);
+        return new MemberChange(joining, nextKeys, leaving, observers);
     }
 }

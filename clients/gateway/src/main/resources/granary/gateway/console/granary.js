@@ -5509,6 +5509,12 @@ var Founding = struct({
   accountsHash: hash,
   capacity: Capacity
 });
+var Additions = struct({
+  volumeBlocks: i32,
+  trial: u8,
+  keys: rest(struct({ governanceKey: publicKey, observerKey: publicKey }))
+});
+var WithAdditions = struct({ founding: Founding, additions: Additions });
 var WithShortVolumes = struct({ founding: Founding, volumeBlocks: i32 });
 var Genesis = class _Genesis {
   /** The hash that names the network. */
@@ -5516,23 +5522,29 @@ var Genesis = class _Genesis {
   name;
   createdMillis;
   timing;
+  /** Whether the founders agreed that one member may own enough nodes to forge results. Keep nothing of value on a trial. */
+  trial;
   #founding;
   #epochs;
   constructor(founding) {
-    const { volumeBlocks } = founding;
-    this.network = volumeBlocks === STANDARD_VOLUME_BLOCKS ? hashOf("genesis", Founding, founding) : hashOf("genesis", WithShortVolumes, { founding, volumeBlocks });
+    this.network = networkOf(founding);
+    this.trial = founding.trial === 1;
     this.name = founding.name;
     this.createdMillis = founding.createdMillis;
     this.timing = founding.timing;
     this.#founding = founding;
-    const members = founding.members.map((member) => ({ ...member, governanceKey: member.clientKey }));
+    const members = founding.members.map((member, at) => ({
+      ...member,
+      governanceKey: founding.keys[at]?.governanceKey ?? member.clientKey
+    }));
     const terms = { ...founding, members, parameters: encode(Capacity, founding.capacity) };
     this.#epochs = [Epoch.first(this.network, founding.createdMillis, terms)];
   }
-  /** Reads the text of `genesis.json`, and refuses it unless every member has signed it. */
+  /** Reads the text of `genesis.json`, and refuses it unless every member has signed it and it is safe. */
   static parse(json) {
     const { genesis, missing } = _Genesis.inspect(json);
     wellFormed(missing.length === 0, `the genesis file lacks a valid signature from ${missing.join(", ")}`);
+    checkSafety(genesis.#founding);
     return genesis;
   }
   /** Reads a genesis file whoever has signed it, and names the members whose signature is absent or false. */
@@ -5595,10 +5607,27 @@ var Genesis = class _Genesis {
     return this.epochAt(0).bytesToSign(kind, layout, statement);
   }
 };
+function laterKeysOf({ keys, members }) {
+  return keys.flatMap(({ governanceKey, observerKey }, at) => [
+    ...governanceKey === members[at]?.clientKey ? [] : [governanceKey],
+    ...observerKey === ZERO_HASH ? [] : [observerKey]
+  ]);
+}
+function hasAdditions(founding) {
+  return founding.trial === 1 || laterKeysOf(founding).length > 0;
+}
+function networkOf(founding) {
+  if (hasAdditions(founding)) {
+    return hashOf("genesis", WithAdditions, { founding, additions: founding });
+  }
+  const { volumeBlocks } = founding;
+  return volumeBlocks === STANDARD_VOLUME_BLOCKS ? hashOf("genesis", Founding, founding) : hashOf("genesis", WithShortVolumes, { founding, volumeBlocks });
+}
 function readFounding(file) {
   const layers = ["ordering", "storage", "execution"];
   const header = ["protocol_version", "network", "name", "created_millis", "timing", "accounts", "accounts_hash"];
-  allowOnly(file, ...header, "capacity", "members", ...layers, "payment_keys", "volume_blocks", "signatures");
+  allowOnly(file, ...header, "capacity", "members", ...layers, "payment_keys", "volume_blocks", "trial", "signatures");
+  wellFormed(file.trial === void 0 || file.trial === true, "trial can only be true");
   const timing = objectIn(file, "timing");
   allowOnly(timing, "id_window_millis", "id_skew_millis", "batch_lifetime_millis", "tick_millis", "delay_millis");
   return {
@@ -5613,7 +5642,7 @@ function readFounding(file) {
       delayMillis: numberIn(timing, "delay_millis")
     },
     members: objectsIn(file, "members").map((member) => {
-      allowOnly(member, "name", "client_key");
+      allowOnly(member, "name", "client_key", "governance_key", "observer_key");
       return { name: textIn(member, "name"), clientKey: hexIn(member, "client_key", 32) };
     }),
     ordering: readSeats(file, "ordering"),
@@ -5622,8 +5651,16 @@ function readFounding(file) {
     accounts: numberIn(file, "accounts"),
     accountsHash: hexIn(file, "accounts_hash", 32),
     capacity: readCapacity(objectIn(file, "capacity")),
-    volumeBlocks: file.volume_blocks === void 0 ? STANDARD_VOLUME_BLOCKS : numberIn(file, "volume_blocks")
+    volumeBlocks: file.volume_blocks === void 0 ? STANDARD_VOLUME_BLOCKS : numberIn(file, "volume_blocks"),
+    trial: file.trial ? 1 : 0,
+    keys: objectsIn(file, "members").map(readLaterKeys)
   };
+}
+function readLaterKeys(member) {
+  const governanceKey = hexIn(member, member.governance_key === void 0 ? "client_key" : "governance_key", 32);
+  const observerKey = member.observer_key === void 0 ? void 0 : hexIn(member, "observer_key", 32);
+  wellFormed(governanceKey !== ZERO_HASH && observerKey !== ZERO_HASH, "a member's key is all zeros");
+  return { governanceKey, observerKey: observerKey ?? ZERO_HASH };
 }
 function readCapacity(capacity) {
   allowOnly(capacity, "per_second", "reservations", "dispersers", "limits");
@@ -5659,7 +5696,15 @@ function readSignatures(file, members) {
 function checkFounding(founding) {
   const { capacity, members, timing } = founding;
   const seats = [...founding.ordering, ...founding.storage, ...founding.execution];
-  const keys = [...members.map((member) => member.clientKey), ...seats.map((seat) => seat.key)];
+  const keys = [
+    ...members.map((member) => member.clientKey),
+    ...laterKeysOf(founding),
+    ...seats.map((seat) => seat.key)
+  ];
+  wellFormed(
+    founding.version !== FIRST_PROTOCOL_VERSION || !hasAdditions(founding),
+    "before version 3 a genesis has no trial, no governance keys and no observers"
+  );
   wellFormed(
     founding.version >= FIRST_PROTOCOL_VERSION && founding.version <= NEWEST_PROTOCOL_VERSION,
     "it is for another version of the protocol"
@@ -5680,6 +5725,18 @@ function checkFounding(founding) {
     "a node belongs to no member"
   );
   return founding;
+}
+function checkSafety({ version, trial, members, keys, ordering, storage, execution }) {
+  if (version === FIRST_PROTOCOL_VERSION) return;
+  members.forEach(({ name, clientKey }, at) => {
+    wellFormed(keys[at]?.governanceKey !== clientKey, `${name} has no governance key apart from its client key`);
+    const owned = (seats) => seats.filter((seat) => seat.member === at).length;
+    const ownsTooMuch = 3 * owned(ordering) >= ordering.length || 3 * owned(storage) > storage.length || 3 * owned(execution) >= execution.length;
+    wellFormed(
+      trial === 1 || !ownsTooMuch,
+      `${name} owns more of a layer than it survives, and this is not declared a trial`
+    );
+  });
 }
 function checkCapacity({ perSecond, reservations, dispersers }, members, storageNodes) {
   wellFormed(within2(perSecond, 1, 1e6), "the capacity must be between 1 and a million a second");

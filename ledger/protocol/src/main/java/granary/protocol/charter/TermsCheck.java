@@ -42,6 +42,7 @@ public final class TermsCheck {
         return check.members()
                 .or(check::names)
                 .or(check::keys)
+                .or(check::governanceKeys)
                 .or(check::layers)
                 .or(check::version)
                 .or(check::parameters);
@@ -88,7 +89,9 @@ public final class TermsCheck {
         }
         List<String> others = Stream.concat(
                         next.members().stream().skip(present.members().size()).map(Member::name),
-                        next.observers().stream().map(CharteredObserver::name))
+                        next.observers().stream()
+                                .filter(observer -> !readsForMember(observer))
+                                .map(CharteredObserver::name))
                 .toList();
         for (String name : others) {
             if (!NAME.matcher(name).matches()) {
@@ -97,6 +100,33 @@ public final class TermsCheck {
             }
             if (!taken.add(name)) {
                 return Reason.BAD_MEMBERS.because("the name " + name + " is taken");
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A member with a client key may have one observer under its own name. An outside observer never becomes a new member's. */
+    private boolean readsForMember(CharteredObserver observer) {
+        return next.version() >= ProtocolVersions.THIRD
+                && next.memberOf(observer).stream()
+                        .anyMatch(member -> next.members().get(member).hasClientKey())
+                && next.observers().stream()
+                                .filter(other -> other.name().equals(observer.name()))
+                                .count()
+                        == 1
+                && (present.memberOf(observer).isPresent()
+                        || !present.observers().contains(observer));
+    }
+
+    /** From version 3 on, a client key governs only for a member whose client key governs already. */
+    private Optional<AmendmentRefusal> governanceKeys() {
+        for (int index = 0; index < next.members().size(); index++) {
+            boolean didSo = index < present.members().size()
+                    && present.members().get(index).governsByClientKey();
+            if (next.version() >= ProtocolVersions.THIRD
+                    && next.members().get(index).governsByClientKey()
+                    && !didSo) {
+                return Reason.BAD_KEY.because("member " + index + " needs a governance key apart from its client key");
             }
         }
         return Optional.empty();
@@ -132,7 +162,7 @@ public final class TermsCheck {
             if (!member.clientKey().equals(PublicKey.NONE)) {
                 keys.put("the client key of member " + index, member.clientKey());
             }
-            if (member.governs() && !member.governanceKey().equals(member.clientKey())) {
+            if (member.governs() && !member.governsByClientKey()) {
                 keys.put("the governance key of member " + index, member.governanceKey());
             }
         }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -179,6 +180,18 @@ public abstract class Epoch {
                 .forEach(observer ->
                         numbers.put(observer.key(), ClientId.FIRST_OBSERVER + everObserving.indexOf(observer.key())));
         return numbers;
+    }
+
+    /** The member that a client's key belongs to, as its client key or as its observer's. An outside observer has none. */
+    public OptionalInt memberWith(PublicKey key) {
+        return IntStream.concat(
+                        IntStream.range(0, members.size())
+                                .filter(member -> hasClientKey(member)
+                                        && members.get(member).clientKey().equals(key)),
+                        terms().observers().stream()
+                                .filter(observer -> observer.key().equals(key))
+                                .flatMapToInt(observer -> terms().memberOf(observer).stream()))
+                .findFirst();
     }
 
     public Committee committee(Layer layer) {

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -39,6 +41,12 @@ public final class GenesisFile {
 
     /** Only a network with short volumes has this field. */
     private static final String VOLUME_BLOCKS = "volume_blocks";
+
+    /** These three came with version 3. The keys are fields of a member, which may have no observer. */
+    private static final String TRIAL = "trial";
+
+    private static final String GOVERNANCE_KEY = "governance_key";
+    private static final String OBSERVER_KEY = "observer_key";
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -83,7 +91,7 @@ public final class GenesisFile {
         return readSigned(file).genesis();
     }
 
-    /** Refuses a genesis that any of its members has not signed. */
+    /** Refuses a genesis that any of its members has not signed, or that none should have. */
     public static Genesis readAgreed(Path file) {
         SignedGenesis signed = readSigned(file);
         List<String> missing = signed.missing();
@@ -92,6 +100,9 @@ public final class GenesisFile {
                     "the genesis file %s lacks a valid signature from %s. Use the file that 'granary ceremony gather' completed"
                             .formatted(file, String.join(", ", missing)));
         }
+        List<String> hazards = signed.genesis().hazards();
+        MalformedException.require(
+                hazards.isEmpty(), "the genesis file " + file + " is unsafe: " + String.join("; ", hazards));
         return signed.genesis();
     }
 
@@ -128,7 +139,18 @@ public final class GenesisFile {
             MalformedException.require(
                     volumeBlocks == null || volumeBlocks.isInt(), VOLUME_BLOCKS + " must be a whole number");
             Volumes volumes = volumeBlocks == null ? Volumes.STANDARD : new Volumes(volumeBlocks.intValue());
-            Genesis read = toGenesis(JSON.treeToValue(fields, Document.class), volumes);
+            JsonNode trial = fields.remove(TRIAL);
+            MalformedException.require(trial == null || trial.equals(BooleanNode.TRUE), TRIAL + " can only be true");
+            Map<Integer, PublicKey> governanceKeys = takeKeys(fields, GOVERNANCE_KEY);
+            Map<Integer, PublicKey> observerKeys = takeKeys(fields, OBSERVER_KEY);
+            Document document = JSON.treeToValue(fields, Document.class);
+            Genesis read = toGenesis(document, governanceKeys)
+                    .with(volumes)
+                    .asTrial(trial != null)
+                    .withObserverKeys(observerKeys);
+            MalformedException.require(
+                    read.network().toString().equals(document.network()),
+                    "its contents do not hash to the network that it names, so it has been changed");
             Genesis genesis = paymentKeys == null ? read.fromBeforePaymentKeys() : read;
             return signatures == null
                     ? SignedGenesis.byNobody(genesis)
@@ -163,6 +185,17 @@ public final class GenesisFile {
                 entries(genesis.storage()),
                 entries(genesis.execution()));
         ObjectNode fields = JSON.valueToTree(document);
+        for (int index = 0; index < genesis.members().size(); index++) {
+            var entry = (ObjectNode) fields.get("members").get(index);
+            Member member = genesis.members().get(index);
+            if (!member.governsByClientKey()) {
+                entry.put(GOVERNANCE_KEY, member.governanceKey().toString());
+            }
+            genesis.observerKeyOf(index).ifPresent(key -> entry.put(OBSERVER_KEY, key.toString()));
+        }
+        if (genesis.isTrial()) {
+            fields.put(TRIAL, true);
+        }
         if (!genesis.predatesPaymentKeys()) {
             fields.put(PAYMENT_KEYS, true);
         }
@@ -202,28 +235,38 @@ public final class GenesisFile {
         return version >= ProtocolVersions.FIRST && ProtocolVersions.runs(version);
     }
 
-    private static Genesis toGenesis(Document document, Volumes volumes) {
+    /** Removes that field from each member that has it, and returns the keys by member. */
+    private static Map<Integer, PublicKey> takeKeys(ObjectNode fields, String name) {
+        var keys = new TreeMap<Integer, PublicKey>();
+        JsonNode members = fields.path("members");
+        for (int index = 0; index < members.size(); index++) {
+            if (members.path(index) instanceof ObjectNode member && member.has(name)) {
+                JsonNode key = member.remove(name);
+                keys.put(index, fromHex(key.isString() ? key.stringValue() : "", PublicKey::read));
+            }
+        }
+        return keys;
+    }
+
+    private static Genesis toGenesis(Document document, Map<Integer, PublicKey> governanceKeys) {
         MalformedException.require(isKnown(document.protocolVersion()), "it is for another version of the protocol");
-        var genesis = new Genesis(
+        var members = new ArrayList<Member>();
+        for (MemberEntry entry : document.members()) {
+            PublicKey clientKey = fromHex(present(entry).clientKey(), PublicKey::read);
+            members.add(new Member(entry.name(), clientKey, governanceKeys.getOrDefault(members.size(), clientKey)));
+        }
+        return new Genesis(
                         document.name(),
                         document.createdMillis(),
                         document.timing(),
                         capacity(document.capacity()),
-                        document.members().stream()
-                                .map(GenesisFile::present)
-                                .map(member -> new Member(member.name(), fromHex(member.clientKey(), PublicKey::read)))
-                                .toList(),
+                        members,
                         List.of(
                                 committee(Layer.ORDERING, document.ordering()),
                                 committee(Layer.STORAGE, document.storage()),
                                 committee(Layer.EXECUTION, document.execution())),
                         new OpeningAccountsDigest(document.accounts(), fromHex(document.accountsHash(), Hash::read)))
-                .atVersion(document.protocolVersion())
-                .with(volumes);
-        MalformedException.require(
-                genesis.network().toString().equals(document.network()),
-                "its contents do not hash to the network that it names, so it has been changed");
-        return genesis;
+                .atVersion(document.protocolVersion());
     }
 
     private static SortedMap<Integer, Signature> signatures(SignatureEntry @Nullable [] entries) {

@@ -11,10 +11,10 @@ import java.util.stream.IntStream;
  * A member of the consortium, such as a cooperative, a bank or the exchange. Its clients authenticate with
  * {@code clientKey} when they connect.
  *
- * @param governanceKey signs charters. It is the client key until a charter names an offline key
+ * @param governanceKey signs charters and recoveries. On a ledger from before version 3 it is the client key, until a charter names another
  */
 public record Member(String name, PublicKey clientKey, PublicKey governanceKey) implements Encodable {
-    /** Creates a member as genesis has it. */
+    /** Creates a member as a genesis of version 2 has it. */
     public Member(String name, PublicKey clientKey) {
         this(name, clientKey, clientKey);
     }
@@ -32,6 +32,11 @@ public record Member(String name, PublicKey clientKey, PublicKey governanceKey) 
         return !governanceKey.equals(PublicKey.NONE);
     }
 
+    /** Whether the key that its gateways hold also votes. */
+    public boolean governsByClientKey() {
+        return governs() && governanceKey.equals(clientKey);
+    }
+
     /** A removed member may have none. What stands in its place is a point of small order, so never check a signature by it. */
     public boolean hasClientKey() {
         return !clientKey.equals(PublicKey.NONE);
@@ -39,7 +44,7 @@ public record Member(String name, PublicKey clientKey, PublicKey governanceKey) 
 
     /** A client key that still governs is replaced in both roles. */
     public Member withClientKey(PublicKey key) {
-        return new Member(name, key, governs() && governanceKey.equals(clientKey) ? key : governanceKey);
+        return new Member(name, key, governsByClientKey() ? key : governanceKey);
     }
 
     public Member removed() {
@@ -50,7 +55,7 @@ public record Member(String name, PublicKey clientKey, PublicKey governanceKey) 
         return new Member(name, clientKey, key);
     }
 
-    /** Writes what genesis has. In a charter the governance key follows. */
+    /** Writes the name and the client key. Each layout has its own place for the governance key. */
     @Override
     public void write(LayoutWriter out) {
         out.text(name).put(clientKey);

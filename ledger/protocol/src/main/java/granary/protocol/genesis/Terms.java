@@ -10,7 +10,9 @@ import granary.protocol.crypto.PublicKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * All that a charter can change. Terms are only well formed: whether they may follow the present ones is checked with the
@@ -94,6 +96,13 @@ public record Terms(
         return committees().stream()
                 .flatMap(committee -> committee.seated().stream())
                 .toList();
+    }
+
+    /** The member whose name the observer has, if there is one. */
+    public OptionalInt memberOf(CharteredObserver observer) {
+        return IntStream.range(0, members.size())
+                .filter(member -> members.get(member).name().equals(observer.name()))
+                .findFirst();
     }
 
     public Optional<NodeId> seatOf(PublicKey key) {

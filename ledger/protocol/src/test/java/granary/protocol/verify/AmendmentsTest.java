@@ -117,7 +117,7 @@ class AmendmentsTest {
     void membersAndObserversCanChangeButNotPassForOthers() {
         assertThat(List.of(
                         observedBy("Auditor"),
-                        admitting(TERMS, new Member("Orchard", key("new"))),
+                        admitting(TERMS, new Member("Orchard", key("new"), key("offline"))),
                         TERMS.withMember(5, new Member("Bank 5", key("new")))))
                 .allSatisfy(terms -> assertThat(refusal(terms)).isEmpty());
         assertThat(List.of(
@@ -144,7 +144,8 @@ class AmendmentsTest {
                     full,
                     new Member(
                             "Later " + full.members().size(),
-                            key("later " + full.members().size())));
+                            key("later " + full.members().size()),
+                            key("offline " + full.members().size())));
         }
         assertThat(refusal(full)).isEmpty();
         assertThat(enact(VERIFIER, full).epoch().numbering().numberOf(254, (1L << 44) - 1))

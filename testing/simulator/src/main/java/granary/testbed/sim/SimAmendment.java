@@ -100,7 +100,8 @@ public final class SimAmendment {
                         terms.members(),
                         new Member(
                                 "member " + index,
-                                world.keys().memberSigner(index).publicKey())),
+                                world.keys().memberSigner(index).publicKey(),
+                                world.keys().governanceSigner(index).publicKey())),
                 new Capacity(
                         old.perSecond(),
                         reservations,
@@ -139,11 +140,11 @@ public final class SimAmendment {
         return before.verifier().charters().draft(terms, deadlineMillis);
     }
 
-    /** Signs with the members' client keys, which govern until a charter names others. */
     public Amendment signedBy(int... members) {
         Amendment amendment = Amendment.unsigned(charter());
         for (int member : members) {
-            amendment = amendment.signedBy(before.epoch(), member, world.keys().memberSigner(member, before.epoch()));
+            amendment =
+                    amendment.signedBy(before.epoch(), member, world.keys().governanceSigner(member, before.epoch()));
         }
         return amendment;
     }

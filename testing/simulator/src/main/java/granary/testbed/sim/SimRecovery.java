@@ -131,7 +131,7 @@ public final class SimRecovery {
         governors()
                 .limit(Amendment.signaturesNeeded(epoch))
                 .forEach(index -> byMember.put(
-                        index, world.keys().memberSigner(index, epoch).sign(epoch.bytesToSign(statement))));
+                        index, world.keys().governanceSigner(index, epoch).sign(epoch.bytesToSign(statement))));
         return CommitteeSignatures.of(byMember);
     }
 }

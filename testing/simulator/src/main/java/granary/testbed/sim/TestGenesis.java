@@ -190,6 +190,18 @@ public final class TestGenesis {
                 .orElseThrow();
     }
 
+    /** The governance key that an admitted member gets. The founders' client keys govern. */
+    public Signer governanceSigner(int member) {
+        return signerNamed("governance " + member);
+    }
+
+    /** The member must have a governance key in that epoch. */
+    public Signer governanceSigner(int member, Epoch epoch) {
+        return epoch.members().get(member).governsByClientKey()
+                ? memberSigner(member, epoch)
+                : governanceSigner(member);
+    }
+
     /** A transfer signed alone, by the payer's key. */
     public Transaction transfer(TransactionId id, long from, long to, long amount) {
         Signer payer = accountSigner(from);

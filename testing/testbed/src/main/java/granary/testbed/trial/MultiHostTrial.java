@@ -159,7 +159,8 @@ public final class MultiHostTrial {
                         founders,
                         committees,
                         accounts)
-                .with(plan.terms().volumes());
+                .with(plan.terms().volumes())
+                .asTrial(true);
     }
 
     private void createNode(Genesis genesis, NodeId node, NetworkFolder networkFolder, boolean sharedMachine)

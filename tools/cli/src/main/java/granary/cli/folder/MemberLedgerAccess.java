@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,10 @@ final class MemberLedgerAccess implements LedgerAccess {
     private final MemberFolder folder;
     private final Genesis genesis;
     private final int self;
+
+    /** The member whose key this is, even if it only reads. An outside observer has none. */
+    private final OptionalInt owner;
+
     private volatile DirectorySource known;
     private @Nullable ClientRuntime runtime;
     private @Nullable OperatorClient operator;
@@ -61,7 +66,9 @@ final class MemberLedgerAccess implements LedgerAccess {
             if (!folder.wasNamedBy(epoch())) {
                 NewestDirectory.awaitEpoch(folder::wasNamedBy, operator(), STATUS_TIMEOUT);
             }
-            self = folder.numberIn(epoch());
+            Epoch named = epoch();
+            self = folder.numberIn(named);
+            owner = named.memberWith(folder.memberKey().publicKey());
         } catch (SetupException e) {
             close();
             throw e;
@@ -149,7 +156,11 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     @Override
     public boolean isOwnMember(int member) {
-        return member == self;
+        return owner.equals(OptionalInt.of(member));
+    }
+
+    OptionalInt owner() {
+        return owner;
     }
 
     @Override
@@ -189,7 +200,7 @@ final class MemberLedgerAccess implements LedgerAccess {
 
     @Override
     public boolean isOwn(NodeId node) {
-        return epoch().terms().seat(node).member() == self;
+        return isOwnMember(epoch().terms().seat(node).member());
     }
 
     @Override

@@ -1,7 +1,6 @@
 package granary.cli.folder;
 
 import granary.client.trade.SafeText;
-import granary.protocol.genesis.ClientId;
 import granary.protocol.genesis.Member;
 import granary.runtime.SetupException;
 import java.util.OptionalInt;
@@ -30,13 +29,13 @@ public final class MemberOption {
                                         ledger.epoch().members().size() - 1))));
     }
 
-    /** Returns the given member. In a member's own folder, that member is the default. */
+    /** Returns the given member. In the folder of a member or of its observer, that member is the default. */
     public int orSelf(LedgerAccess ledger) {
         return given(ledger).orElseGet(() -> switch (ledger) {
-            case MemberLedgerAccess own
-            when ClientId.isObserver(own.defaultMember()) ->
-                throw new SetupException("an observer is no member. Say which one with --member");
-            case MemberLedgerAccess own -> own.defaultMember();
+            case MemberLedgerAccess own ->
+                own.owner()
+                        .orElseThrow(
+                                () -> new SetupException("this observer is no member's. Say which one with --member"));
             case DemoLedgerAccess _ ->
                 throw new SetupException("this folder speaks for every member. Say which with --member");
         });

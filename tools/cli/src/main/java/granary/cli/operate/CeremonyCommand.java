@@ -124,6 +124,9 @@ public final class CeremonyCommand extends BaseCommand {
         @Mixin
         ProtectionOptions protection;
 
+        @Mixin
+        GovernanceKeyOption governanceKey;
+
         @Override
         public Integer call() {
             Path dir =
@@ -139,7 +142,9 @@ public final class CeremonyCommand extends BaseCommand {
                             Optional.ofNullable(accounts),
                             Optional.ofNullable(maxAccounts),
                             Optional.ofNullable(maxHolds)),
-                    protection.chosen());
+                    protection.chosen(),
+                    governanceKey.given());
+            governanceKey.advice(folder).ifPresent(common::progress);
             String key = folder.memberKey().publicKey().toString();
             common.print(
                     new TreeMap<>(Map.of("description", folder.descriptionFile().toString(), "member_key", key)),
@@ -147,7 +152,7 @@ public final class CeremonyCommand extends BaseCommand {
                             .formatted(
                                     member,
                                     dir,
-                                    protection.inHsm() ? "and in the HSM" : "and nowhere else",
+                                    protection.inHsm() ? "and in the HSM" : "and no copy exists",
                                     key,
                                     folder.descriptionFile()));
             return ExitCode.DONE;
@@ -182,6 +187,12 @@ public final class CeremonyCommand extends BaseCommand {
                 description = "A member's disperser, such as storage:3, or 'own' for its own lane. May be repeated.")
         Map<String, String> dispersers = new TreeMap<>();
 
+        @Option(
+                names = "--trial",
+                description =
+                        "Declare in genesis that this is a trial, in which one member may own more of a layer than it survives.")
+        boolean trial;
+
         @Override
         public Integer call() {
             Path file = out.resolve("genesis.json");
@@ -190,8 +201,14 @@ public final class CeremonyCommand extends BaseCommand {
             }
             List<MemberDescription> members =
                     descriptions.stream().map(MemberDescriptionFile::read).toList();
-            GenesisProposal proposal = GenesisProposal.assemble(
+            GenesisProposal assembled = GenesisProposal.assemble(
                     members, terms.givenOr(NetworkTerms.STANDARD), lanes(), System.currentTimeMillis());
+            GenesisProposal proposal = trial ? assembled.asTrial() : assembled;
+            if (!proposal.genesis().hazards().isEmpty()) {
+                throw new SetupException(
+                        "%s. Such a member could forge results. Spread the nodes over more members, or give --trial if the ledger is to hold nothing of value"
+                                .formatted(String.join("; ", proposal.genesis().ownershipWarnings())));
+            }
             try {
                 Files.createDirectories(out);
             } catch (IOException e) {
@@ -240,7 +257,7 @@ public final class CeremonyCommand extends BaseCommand {
             GenesisProposal proposal = GenesisProposal.read(file);
             Optional<MemberDescription> own =
                     common.givenDir().map(MemberFolder::open).map(MemberFolder::description);
-            List<String> departures = own.map(proposal::departuresFrom).orElse(List.of());
+            List<String> departures = own.map(proposal::departuresFrom).orElseGet(proposal.genesis()::hazards);
             String verdict =
                     own.isPresent() && departures.isEmpty() ? "\nYour own part is exactly as you described it." : "";
             return report(common, proposal, departures, review(proposal).inWords() + verdict);
@@ -334,6 +351,8 @@ public final class CeremonyCommand extends BaseCommand {
                 new TreeMap<>(Map.of(
                         "hash",
                         proposal.genesis().network().toString(),
+                        "trial",
+                        proposal.genesis().isTrial(),
                         "unsigned",
                         proposal.signed().missing(),
                         "warnings",

@@ -161,7 +161,7 @@ public final class CharterCommand extends BaseCommand {
                 names = "--key",
                 paramLabel = "FILE",
                 description =
-                        "The governance key (default: member.key in --dir, which governs until a charter names another).")
+                        "The governance key (default: DIR.governance.key beside --dir, or its member.key while that governs).")
         @Nullable
         Path key;
 
@@ -175,8 +175,11 @@ public final class CharterCommand extends BaseCommand {
                 return ExitCode.REFUSED;
             }
             UserFiles.requireWritable(file);
-            AmendmentDraft signed = draft.signedWith(
-                    key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key));
+            AmendmentDraft signed = draft.signedWith(KeyFiles.read(
+                    key == null
+                            ? MemberFolder.open(common.dir())
+                                    .votingKeyFile(draft.verifier().epoch())
+                            : key));
             signed.write(file);
             SignerWarnings warnings = key == null
                     ? SignerWarnings.of(common.dir(), draft.verifier().epoch(), draft.charter())

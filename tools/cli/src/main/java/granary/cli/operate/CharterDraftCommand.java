@@ -3,6 +3,7 @@ package granary.cli.operate;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
+import granary.member.ceremony.ApplicantKeys;
 import granary.member.ceremony.PublicFiles;
 import granary.member.charter.AmendmentDraft;
 import granary.member.charter.MemberChange;
@@ -12,8 +13,11 @@ import granary.protocol.charter.AmendmentRefusal;
 import granary.protocol.charter.Horizon;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
+import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.genesis.Seat;
 import granary.protocol.membership.Directory;
 import granary.protocol.verify.Verifier;
@@ -98,7 +102,7 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
     @Option(
             names = "--admit",
             paramLabel = "NAME=KEY",
-            description = "Admit a member, with the key that 'charter apply' printed.")
+            description = "Admit a member, with the keys that 'charter apply' printed.")
     Map<String, String> admitted = new LinkedHashMap<>();
 
     @Option(
@@ -110,7 +114,8 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
     @Option(
             names = "--observer",
             paramLabel = "NAME=KEY",
-            description = "Let the key that 'charter apply --observer' printed read and audit.")
+            description =
+                    "Let the key that 'charter apply --observer' printed read and audit. Under a member's name, it is that member's key for reading.")
     Map<String, String> observers = new LinkedHashMap<>();
 
     @Option(
@@ -154,7 +159,7 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
             long nowMillis = System.currentTimeMillis();
             var draft = AmendmentDraft.of(
                     verifier,
-                    change(newcomers),
+                    change(verifier.epoch(), newcomers),
                     newcomers,
                     known.overtakingDeadline(nowMillis + Duration.ofDays(days).toMillis()));
             Optional<AmendmentRefusal> refusal = draft.refusal(nowMillis);
@@ -168,7 +173,7 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
         }
     }
 
-    private TermsChange change(List<Newcomer> newcomers) {
+    private TermsChange change(Epoch present, List<Newcomer> newcomers) {
         var seats = new TreeMap<NodeId, Seat>();
         BiConsumer<NodeId, Seat> seat =
                 (node, holder) -> MalformedException.require(seats.put(node, holder) == null, node + " is named twice");
@@ -186,8 +191,26 @@ final class CharterDraftCommand extends BaseCommand implements Callable<Integer>
                 maxAccounts,
                 maxHolds,
                 keysIn(governanceKeys),
-                new MemberChange(keysIn(admitted), keysIn(clientKeys), removed, keysIn(observers)),
+                participants(protocolVersion == null ? present.version() : protocolVersion),
                 protocolVersion == null ? OptionalInt.empty() : OptionalInt.of(protocolVersion));
+    }
+
+    /** Before version 3 no observer can have a member's name, so a new member's is left for a later charter. */
+    private MemberChange participants(int version) {
+        var joining = new ArrayList<Member>();
+        var observing = new LinkedHashMap<String, PublicKey>();
+        admitted.forEach((name, word) -> {
+            var keys = ApplicantKeys.parse(word);
+            joining.add(keys.asMember(name));
+            keys.observerKey()
+                    .filter(_ -> version >= ProtocolVersions.THIRD)
+                    .ifPresent(key -> observing.put(name, key));
+        });
+        observing.putAll(keysIn(observers));
+        var nextKeys = new LinkedHashMap<String, PublicKey>();
+        clientKeys.forEach(
+                (name, word) -> nextKeys.put(name, ApplicantKeys.parse(word).clientKey()));
+        return new MemberChange(joining, nextKeys, removed, observing);
     }
 
     static Map<String, PublicKey> keysIn(Map<String, String> typed) {

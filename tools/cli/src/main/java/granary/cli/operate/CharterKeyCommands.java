@@ -5,9 +5,12 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.keys.PaymentSecret;
+import granary.member.ceremony.ApplicantKeys;
+import granary.member.ceremony.GenesisSummary;
 import granary.member.ceremony.KeyRotation;
 import granary.member.ceremony.MemberFolder;
 import granary.protocol.genesis.Epoch;
+import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +27,7 @@ final class CharterKeyCommands {
     @Command(
             name = "apply",
             description =
-                    "A new member or observer: make its folder and keys in --dir, and print the public key for the drafter.")
+                    "A new member or observer: make its folder and keys in --dir, and print their public halves for the drafter.")
     static final class Apply extends BaseCommand implements Callable<Integer> {
         @Parameters(paramLabel = "GENESIS", description = "The network's genesis.json, with accounts.bin beside it.")
         Path genesisFile;
@@ -35,13 +38,24 @@ final class CharterKeyCommands {
         @Mixin
         ProtectionOptions protection;
 
+        @Mixin
+        GovernanceKeyOption governanceKey;
+
         @Override
         public Integer call() {
-            String key = MemberFolder.ofApplicant(common.dir(), genesisFile, observes, protection.chosen())
-                    .memberKey()
-                    .publicKey()
-                    .toString();
-            common.print(Map.of("key", key), key);
+            if (observes && governanceKey.given().isPresent()) {
+                throw new SetupException("an observer has no governance key");
+            }
+            ApplicantKeys keys = MemberFolder.createForApplicant(
+                    common.dir(), genesisFile, observes, protection.chosen(), governanceKey.given());
+            MemberFolder folder = MemberFolder.open(common.dir());
+            if (folder.genesis().isTrial()) {
+                common.progress(GenesisSummary.TRIAL + ".");
+            }
+            if (!observes) {
+                governanceKey.advice(folder).ifPresent(common::progress);
+            }
+            common.print(Map.of("key", keys.toString()), keys.toString());
             return ExitCode.DONE;
         }
     }

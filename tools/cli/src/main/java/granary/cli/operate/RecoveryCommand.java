@@ -158,7 +158,8 @@ public final class RecoveryCommand extends BaseCommand {
         @Option(
                 names = "--key",
                 paramLabel = "FILE",
-                description = "The governance key (default: member.key in --dir). Each signed plan is noted beside it.")
+                description =
+                        "The governance key (default: as for 'charter sign'). Each signed plan is noted beside it.")
         @Nullable
         Path key;
 
@@ -176,14 +177,12 @@ public final class RecoveryCommand extends BaseCommand {
                 return refused(common, "its plan is forced. Read it, and give --force if you agree");
             }
             UserFiles.requireWritable(file);
-            Signer signer = key == null ? MemberFolder.open(common.dir()).memberKey() : KeyFiles.read(key);
+            Path keyFile = key == null ? MemberFolder.open(common.dir()).votingKeyFile(draft.epoch()) : key;
+            Signer signer = KeyFiles.read(keyFile);
             RecoveryDraft signed = draft.signedWith(signer);
             RecoveryPlan plan = draft.plan();
             if (plan != null
-                    && !new SignedPlans(
-                                    key == null ? common.dir().resolve("member.key") : key,
-                                    signer.publicKey(),
-                                    ownGenesis())
+                    && !new SignedPlans(keyFile, signer.publicKey(), ownGenesis())
                             .claim(
                                     draft.epoch().number(),
                                     plan.adoption().round(),

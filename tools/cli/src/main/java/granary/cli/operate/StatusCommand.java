@@ -4,6 +4,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.ExitCode;
 import granary.localnet.NodeReport;
+import granary.member.ceremony.GenesisSummary;
 import granary.protocol.genesis.FaultMargin;
 import granary.protocol.genesis.Terms;
 import granary.protocol.message.MembershipStatus;
@@ -130,6 +131,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                         .map(SlowNode::asJson)
                         .toList());
         status.put("epoch", network.epoch().number());
+        status.put("trial", network.genesis().isTrial());
         status.put("genesis", network.genesisFile().toString());
         status.putAll(GatewayCommand.asJson(network.dir()));
         return status;
@@ -194,6 +196,9 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         var lines = new ArrayList<String>();
         lines.add("The ledger in %s is at height %,d, in epoch %d.%n"
                 .formatted(network.dir(), overview.height(), network.epoch().number()));
+        if (network.genesis().isTrial()) {
+            lines.add(GenesisSummary.TRIAL + ".\n");
+        }
         overview.margins().forEach(margin -> lines.add("  " + overview.inWords(margin)));
         lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
         lines.add("A ready node is intact through its height.");

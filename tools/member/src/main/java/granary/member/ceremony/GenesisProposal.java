@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +56,15 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
                 .sorted(Comparator.comparing(description -> description.member().name()))
                 .toList();
         String network = sorted.getFirst().network();
+        var observerKeys = new TreeMap<Integer, PublicKey>();
         for (MemberDescription description : sorted) {
+            observerKeys.put(
+                    observerKeys.size(),
+                    description
+                            .observerKey()
+                            .orElseThrow(() -> new MalformedException(
+                                    "an earlier release made the description of %s. It must run 'ceremony init' again with this one"
+                                            .formatted(description.member().name()))));
             MalformedException.require(
                     description.network().equals(network),
                     "%s describes the network '%s', not '%s'"
@@ -80,9 +89,15 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
                                 .map(layer -> committee(layer, sorted))
                                 .toList(),
                         accounts.pin())
-                .with(terms.volumes());
+                .with(terms.volumes())
+                .withObserverKeys(observerKeys);
         MemberDescription.requireUnambiguous(members.stream().map(Member::name).toList());
         return new GenesisProposal(SignedGenesis.byNobody(genesis), accounts);
+    }
+
+    /** Returns the same proposal, unsigned, and declared a trial. */
+    public GenesisProposal asTrial() {
+        return new GenesisProposal(SignedGenesis.byNobody(genesis().asTrial(true)), accounts);
     }
 
     public Genesis genesis() {
@@ -96,13 +111,16 @@ public record GenesisProposal(SignedGenesis signed, OpeningAccounts accounts) {
         PublicFiles.write(genesisFile, GenesisFile.toJson(signed));
     }
 
-    /** Lists how the member's part differs from its own description. The list is empty if they agree exactly. */
+    /** Lists why the member must not sign: the hazards of genesis, and how its own part differs from its description. */
     public List<String> departuresFrom(MemberDescription own) {
         int member = genesis().members().indexOf(own.member());
         if (member < 0) {
-            return List.of("no member has your name and key");
+            return List.of("no member has your name and keys");
         }
-        var departures = new ArrayList<String>();
+        var departures = new ArrayList<>(genesis().hazards());
+        if (!genesis().observerKeyOf(member).equals(own.observerKey())) {
+            departures.add("your observer's key is not the one that you described");
+        }
         if (!genesis().name().equals(own.network())) {
             departures.add(
                     "the network is called '%s', not '%s'".formatted(genesis().name(), own.network()));

@@ -26,6 +26,10 @@ import java.util.stream.Stream;
 
 /** Describes in plain words everything that a member agrees to by signing a genesis proposal. */
 public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
+    /** What is said wherever a trial's genesis is read or signed. */
+    public static final String TRIAL =
+            "This network is a TRIAL: one member may own enough nodes to forge results. Keep nothing of value on it";
+
     private static final long CLOCK_SLACK_MILLIS = 60_000;
 
     /** One member's accounts in one asset. */
@@ -63,7 +67,13 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
     /** Lists what the members may agree to, but should not overlook. */
     public List<String> warnings() {
         Genesis genesis = proposal.genesis();
-        var warnings = new ArrayList<>(genesis.ownershipWarnings());
+        var warnings = new ArrayList<String>();
+        if (genesis.isTrial()) {
+            warnings.add(TRIAL);
+        }
+        if (genesis.hazards().isEmpty()) {
+            warnings.addAll(genesis.ownershipWarnings());
+        }
         Stream.of(Layer.values())
                 .map(genesis::committee)
                 .map(GenesisSummary::crowdedHosts)
@@ -121,6 +131,10 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
         var lines = new ArrayList<String>();
         lines.add(member.name() + (proposal.signed().isSignedBy(index) ? " (has signed)" : " (has not signed)"));
         lines.add("  key " + member.clientKey());
+        if (!member.governsByClientKey()) {
+            lines.add("  governance key " + member.governanceKey());
+        }
+        genesis.observerKeyOf(index).ifPresent(key -> lines.add("  observer's key " + key));
         RecordLimits limits = genesis.capacity().limitsOf(index);
         lines.add("  room for %,d accounts and %,d holds. Its serial S is the account %d S + %d"
                 .formatted(limits.accounts(), limits.holds(), genesis.members().size(), index));

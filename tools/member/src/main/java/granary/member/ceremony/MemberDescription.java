@@ -12,15 +12,18 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.Signable;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * One member's public contribution to genesis: its name, key, nodes, assets and accounts. All of it is public.
+ * One member's public contribution to genesis: its name, keys, nodes, assets and accounts. All of it is public.
  *
  * @param network the name that the members have chosen; the hash does not exist yet
+ * @param observerKey absent only from the descriptions of releases before 0.5, whose client keys govern
  */
-public record MemberDescription(String network, Member member, List<Node> nodes, FoundingHoldings holdings)
+public record MemberDescription(
+        String network, Member member, Optional<PublicKey> observerKey, List<Node> nodes, FoundingHoldings holdings)
         implements Encodable {
     public record Node(Layer layer, HostAndPort address, PublicKey key) implements Encodable {
         @Override
@@ -32,6 +35,12 @@ public record MemberDescription(String network, Member member, List<Node> nodes,
     public MemberDescription {
         requirePlain(network);
         requirePlain(member.name());
+        MalformedException.require(
+                observerKey.isEmpty() == member.governsByClientKey(),
+                "a member needs a governance key and an observer's key of their own");
+        MalformedException.require(
+                observerKey.isEmpty() || member.governanceKey().isAcceptable(),
+                "the governance key is not a key that can sign");
         nodes = List.copyOf(nodes);
     }
 
@@ -57,7 +66,7 @@ public record MemberDescription(String network, Member member, List<Node> nodes,
 
     /**
      * Returns the keys that must sign the description, as proof of possession. Accounts' keys are left out: one may be
-     * a customer's, and a wrong one harms only its own account.
+     * a customer's, and a wrong one harms only its own account. So is the governance key, which may be offline already.
      */
     List<PublicKey> keysToProve() {
         return Stream.concat(Stream.of(member.clientKey()), nodes.stream().map(Node::key))
@@ -72,5 +81,6 @@ public record MemberDescription(String network, Member member, List<Node> nodes,
     @Override
     public void write(LayoutWriter out) {
         out.text(network).put(member).u16(nodes.size()).each(nodes).put(holdings);
+        observerKey.ifPresent(key -> out.put(member.governanceKey()).put(key));
     }
 }

@@ -1,5 +1,7 @@
 package granary.member.ceremony;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import granary.member.accounts.FoundingHoldings;
 import granary.member.accounts.ListedAccount;
 import granary.member.accounts.ListedAsset;
@@ -17,18 +19,23 @@ import granary.protocol.transaction.Keyring;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes a member's description as JSON. Each of its member and node keys signs the file, so that nobody can
  * claim another's key or alter the text.
  */
 public final class MemberDescriptionFile {
-    /** The proofs are the signatures of the member's key and then of its nodes' keys, in order. */
+    /** The proofs are the signatures of the member's key and then of its nodes' keys, in order. Version 2 has only the first of the member's three keys. */
     record Document(
             int protocolVersion,
             String network,
             String member,
             String memberKey,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String governanceKey,
+            @JsonSetter(nulls = Nulls.SET) @Nullable String observerKey,
             List<NodeEntry> nodes,
             List<String> proofs,
             RecordLimits limits,
@@ -46,7 +53,8 @@ public final class MemberDescriptionFile {
 
     /** Reads a description, and verifies its signatures. */
     public static MemberDescription read(Path file) {
-        return PublicFiles.readJson(file, "description", Document.class, MemberDescriptionFile::proven);
+        return PublicFiles.readJsonWithOptionalFields(
+                file, "description", Document.class, MemberDescriptionFile::proven);
     }
 
     static void write(MemberDescription description, List<Signer> keys, Path file) {
@@ -58,6 +66,8 @@ public final class MemberDescriptionFile {
                         description.network(),
                         description.member().name(),
                         description.member().clientKey().toString(),
+                        description.member().governanceKey().toString(),
+                        description.observerKey().orElseThrow().toString(),
                         description.nodes().stream()
                                 .map(MemberDescriptionFile::entry)
                                 .toList(),
@@ -73,10 +83,16 @@ public final class MemberDescriptionFile {
 
     private static MemberDescription proven(Document document) {
         MalformedException.require(
-                document.protocolVersion() == ProtocolVersions.newest(), "it is for another version of the protocol");
+                document.protocolVersion() >= ProtocolVersions.FIRST
+                        && ProtocolVersions.runs(document.protocolVersion()),
+                "it is for another version of the protocol");
         var description = new MemberDescription(
                 document.network(),
-                new Member(document.member(), PublicFiles.key(document.memberKey())),
+                new Member(
+                        document.member(),
+                        PublicFiles.key(document.memberKey()),
+                        PublicFiles.key(Objects.requireNonNullElse(document.governanceKey(), document.memberKey()))),
+                Optional.ofNullable(document.observerKey()).map(PublicFiles::key),
                 document.nodes().stream().map(MemberDescriptionFile::node).toList(),
                 new FoundingHoldings(
                         document.assets().stream()

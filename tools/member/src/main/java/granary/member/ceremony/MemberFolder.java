@@ -16,6 +16,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.Member;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 import granary.runtime.SetupException;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * member.key                   signs genesis, and lets the member's clients connect
  * member.next.key              replaces it, once a charter has named it
- * observer.key                 in its place, if the owner is an observer
+ * observer.key                 only reads. Commands use it in a folder that has no member.key
  * payments.secret              names the member's payment keys, once member.key is not its first
  * accounts.key                 spends from those of its accounts that have no key of their own
  * keys/NAME.key                any others that it has made for accounts
@@ -47,10 +48,12 @@ import org.jspecify.annotations.Nullable;
  * genesis.json, accounts.bin   once it has joined
  * directory                    public: the handovers and addresses that its commands have learnt
  * </pre>
+ *
+ * <p>A new member's governance key is made beside the folder, as {@code FOLDER.governance.key}, and should go offline.
  */
 public final class MemberFolder {
     static final String MEMBER_KEY = "member.key";
-    private static final String OBSERVER_KEY = "observer.key";
+    static final String OBSERVER_KEY = "observer.key";
 
     private final Path dir;
 
@@ -79,6 +82,7 @@ public final class MemberFolder {
      *
      * @param protection how the member's key and the accounts' key are kept. Nodes start unattended, so their keys are
      *     plain files.
+     * @param governanceKey one that the member has made elsewhere
      */
     public static MemberFolder create(
             Path dir,
@@ -86,7 +90,8 @@ public final class MemberFolder {
             String name,
             List<PlannedNode> sites,
             FoundingHoldings.Source source,
-            KeyProtection protection) {
+            KeyProtection protection,
+            Optional<PublicKey> governanceKey) {
         MemberDescription.requireUnambiguous(List.of(name));
         List<byte[]> nodeSeeds = sites.stream().map(_ -> KeyFile.newSecret()).toList();
         var signers = new ArrayList<Signer>();
@@ -96,18 +101,20 @@ public final class MemberFolder {
             nodes.add(new MemberDescription.Node(
                     site.layer(), site.address(), signers.getLast().publicKey()));
         }
+        if (Files.exists(dir)) {
+            throw SecretFiles.existsAlready(dir);
+        }
+        var separate = SeparateKeys.generate(dir, governanceKey, protection);
         BiFunction<NewKey, NewKey, MemberDescription> describe = (member, accounts) -> new MemberDescription(
                 network,
-                new Member(name, member.key().publicKey()),
+                new Member(name, member.key().publicKey(), separate.governanceKey()),
+                Optional.of(separate.observerKey()),
                 nodes,
                 FoundingHoldings.read(source, accounts.key().publicKey()));
         if (protection instanceof KeyProtection.Hsm) {
             // This dry run uses throwaway keys, so that a mistake in the input leaves no key behind in the HSM.
             var _ = describe.apply(
                     KeyFiles.generate(KeyProtection.NONE, ""), KeyFiles.generate(KeyProtection.NONE, ""));
-        }
-        if (Files.exists(dir)) {
-            throw SecretFiles.existsAlready(dir);
         }
         NewKey memberKey = KeyFiles.generate(protection, "member");
         NewKey accountsKey = KeyFiles.generate(protection, "accounts");
@@ -116,17 +123,21 @@ public final class MemberFolder {
 
         var folder = new MemberFolder(dir);
         folder.createKeys(memberKey, accountsKey, nodeSeeds);
+        separate.writeFor(dir);
         MemberDescriptionFile.write(description, signers, folder.descriptionFile());
         return folder;
     }
 
     /** Makes the folder of somebody whom a charter is to admit to a running network, as a member or as an observer. */
-    public static MemberFolder ofApplicant(Path dir, Path agreedFile, boolean observes, KeyProtection protection) {
+    public static ApplicantKeys createForApplicant(
+            Path dir, Path agreedFile, boolean observes, KeyProtection protection, Optional<PublicKey> governanceKey) {
         var _ = GenesisFile.readAgreed(agreedFile);
         GenesisProposal agreed = GenesisProposal.read(agreedFile);
         if (Files.exists(dir)) {
             throw SecretFiles.existsAlready(dir);
         }
+        Optional<SeparateKeys> separate =
+                observes ? Optional.empty() : Optional.of(SeparateKeys.generate(dir, governanceKey, protection));
         NewKey clientKey = KeyFiles.generate(protection, observes ? "observer" : "member");
         Optional<NewKey> forAccounts =
                 observes ? Optional.empty() : Optional.of(KeyFiles.generate(protection, "accounts"));
@@ -137,9 +148,13 @@ public final class MemberFolder {
             throw new SetupException("cannot make the folder " + dir + ": " + e, e);
         }
         agreed.write(folder.genesisFile());
-        forAccounts.ifPresent(key -> key.writeTo(folder.accountsKeyFile()));
-        folder.memberKey = clientKey.writeTo(dir.resolve(observes ? OBSERVER_KEY : MEMBER_KEY));
-        return folder;
+        forAccounts.ifPresent(made -> made.writeTo(folder.accountsKeyFile()));
+        PublicKey key = clientKey
+                .writeTo(dir.resolve(observes ? OBSERVER_KEY : MEMBER_KEY))
+                .publicKey();
+        separate.ifPresent(keys -> keys.writeFor(dir));
+        return new ApplicantKeys(separate.map(keys -> List.of(key, keys.governanceKey(), keys.observerKey()))
+                .orElse(List.of(key)));
     }
 
     /** Refuses an observer's number. */
@@ -164,6 +179,18 @@ public final class MemberFolder {
 
     public Path genesisFile() {
         return dir.resolve("genesis.json");
+    }
+
+    /** Where a new member's governance key is made. */
+    public Path governanceKeyFile() {
+        return SeparateKeys.governanceKeyFile(dir);
+    }
+
+    /** The key to vote with when none is named: the one beside the folder, unless the client key still governs or that one has gone. */
+    public Path votingKeyFile(Epoch present) {
+        boolean clientKeyGoverns = present.members().stream()
+                .anyMatch(member -> member.governanceKey().equals(memberKey().publicKey()));
+        return clientKeyGoverns || Files.notExists(governanceKeyFile()) ? clientKeyFile() : governanceKeyFile();
     }
 
     public MemberDescription description() {
@@ -209,7 +236,9 @@ public final class MemberFolder {
 
     /** Signs only if the member's own part is exactly what it described. Returns how it differs otherwise. */
     public List<String> sign(GenesisProposal proposal) {
-        List<String> departures = proposal.departuresFrom(description());
+        List<String> departures = proposal.genesis().version() < ProtocolVersions.THIRD
+                ? List.of("an earlier release assembled it. Begin the ceremony again with this one")
+                : proposal.departuresFrom(description());
         if (departures.isEmpty()) {
             SignatureFile.write(proposal.genesis(), memberKey(), signatureFile());
         }
@@ -304,7 +333,10 @@ public final class MemberFolder {
     }
 
     private Path clientKeyFile() {
-        return dir.resolve(Files.exists(dir.resolve(OBSERVER_KEY)) ? OBSERVER_KEY : MEMBER_KEY);
+        return dir.resolve(
+                Files.notExists(dir.resolve(MEMBER_KEY)) && Files.exists(dir.resolve(OBSERVER_KEY))
+                        ? OBSERVER_KEY
+                        : MEMBER_KEY);
     }
 
     private Path accountsKeyFile() {

@@ -17,6 +17,7 @@ import java.util.HexFormat;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,9 +36,22 @@ public final class PublicFiles {
     private PublicFiles() {}
 
     public static <D, T> T readJson(Path file, String what, Class<D> shape, Function<D, T> check) {
+        return read(file, what, JSON.readerFor(shape), check);
+    }
+
+    /** A field may be left out if its annotation lets it be null. */
+    static <D, T> T readJsonWithOptionalFields(Path file, String what, Class<D> shape, Function<D, T> check) {
+        return read(
+                file,
+                what,
+                JSON.readerFor(shape).without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES),
+                check);
+    }
+
+    private static <D, T> T read(Path file, String what, ObjectReader reader, Function<D, T> check) {
         String refusal = file + " is not a usable " + what + ": ";
         try {
-            D document = JSON.readValue(Files.readAllBytes(file), shape);
+            D document = reader.readValue(Files.readAllBytes(file));
             if (document == null) {
                 throw new MalformedException("it is empty");
             }

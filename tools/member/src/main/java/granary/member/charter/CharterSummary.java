@@ -1,6 +1,7 @@
 package granary.member.charter;
 
 import granary.client.trade.SafeText;
+import granary.member.ceremony.GenesisSummary;
 import granary.protocol.charter.Amendment;
 import granary.protocol.charter.Charter;
 import granary.protocol.crypto.PublicKey;
@@ -33,6 +34,9 @@ public record CharterSummary(Epoch present, Amendment amendment) {
                         present.name(),
                         Instant.ofEpochMilli(charter.deadlineMillis()).truncatedTo(ChronoUnit.SECONDS),
                         charter.hash()));
+        if (present.genesis().isTrial()) {
+            lines.add(GenesisSummary.TRIAL + ".\n");
+        }
         changes.forEach(change -> lines.add("- " + change));
         lines.add(
                 changes.isEmpty()
@@ -64,8 +68,13 @@ public record CharterSummary(Epoch present, Amendment amendment) {
         changes.addAll(aboutMembers(before, after));
         after.observers().stream()
                 .filter(observer -> !before.observers().contains(observer))
-                .forEach(observer -> changes.add(
-                        "%s may read the whole ledger, with the key %s.".formatted(observer.name(), observer.key())));
+                .forEach(observer -> changes.add("%s may read the whole ledger, with the key %s.%s"
+                        .formatted(
+                                observer.name(),
+                                observer.key(),
+                                after.memberOf(observer).isPresent()
+                                        ? " That key counts as this member's own, and only reads."
+                                        : "")));
         before.observers().stream()
                 .filter(observer -> !after.observers().contains(observer))
                 .forEach(observer ->

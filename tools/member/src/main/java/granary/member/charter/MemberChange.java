@@ -18,17 +18,17 @@ import java.util.Set;
 /**
  * What a drafter asks to change about who takes part. Everybody is given by name.
  *
- * @param admitted the new members' client keys, in the order of their numbers
+ * @param admitted the new members, in the order of their numbers
  * @param clientKeys new keys for present members, or for whoever takes over a removed member's accounts
- * @param removed members and observers
+ * @param removed members, each with its observer, and other observers
  * @param observers new observers, or new keys for present ones
  */
 public record MemberChange(
-        Map<String, PublicKey> admitted,
+        List<Member> admitted,
         Map<String, PublicKey> clientKeys,
         Set<String> removed,
         Map<String, PublicKey> observers) {
-    public static final MemberChange NONE = new MemberChange(Map.of(), Map.of(), Set.of(), Map.of());
+    public static final MemberChange NONE = new MemberChange(List.of(), Map.of(), Set.of(), Map.of());
 
     /** What a member without a key keeps, since every reservation is above zero. */
     private static final int LEAST_RESERVATION = 1;
@@ -42,7 +42,7 @@ public record MemberChange(
                 .forEach(name -> MalformedException.require(names.contains(name), "no member is called " + name));
         for (String name : removed) {
             MalformedException.require(
-                    names.contains(name) || observing.remove(name) != null, "no member or observer is called " + name);
+                    observing.remove(name) != null || names.contains(name), "no member or observer is called " + name);
             MalformedException.require(!observers.containsKey(name), name + " is named twice");
         }
         observing.putAll(observers);
@@ -84,8 +84,8 @@ public record MemberChange(
         var dispersers = new ArrayList<>(old.dispersers());
         var limits = new ArrayList<>(old.limits());
         reservations.replaceAll(own -> (int) Math.max(LEAST_RESERVATION, own * active / sharing));
-        admitted.forEach((name, key) -> {
-            members.add(new Member(name, key));
+        admitted.forEach(member -> {
+            members.add(member);
             reservations.add((int) Math.max(LEAST_RESERVATION, reserved / sharing));
             dispersers.add(leastUsed(dispersers));
             limits.add(RecordLimits.STANDARD);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.custody.KeyFiles;
 import granary.custody.KeyProtection;
 import granary.execution.HeapRequirement;
 import granary.member.accounts.FoundingHoldings;
@@ -13,6 +14,7 @@ import granary.member.node.HostAndPort;
 import granary.member.node.NodeConfig;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Capacity;
+import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.NodeId;
@@ -24,6 +26,7 @@ import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
 import granary.runtime.SetupException;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
@@ -91,7 +94,13 @@ class CeremonyTest {
                 "serial,asset,balance,keys,threshold\n7,WHEAT,20.5,,\n3,USD@Bank,1.25,%s %s,2\n"
                         .formatted(first, second));
         MemberFolder wharf = MemberFolder.create(
-                root.resolve("Wharf"), "harvest", "Wharf", List.of(), source(assets, accounts), KeyProtection.NONE);
+                root.resolve("Wharf"),
+                "harvest",
+                "Wharf",
+                List.of(),
+                source(assets, accounts),
+                KeyProtection.NONE,
+                Optional.empty());
 
         GenesisProposal proposal = joinedBy(wharf);
 
@@ -156,16 +165,54 @@ class CeremonyTest {
     }
 
     @Test
-    void anOwnerOfTooMuchAndAStartInTheFutureAreWarnedOf() {
+    void anOwnerOfTooMuchIsRefusedUnlessGenesisDeclaresATrial() {
         var nodes = new ArrayList<>(own.nodes());
         nodes.add(new MemberDescription.Node(
                 Layer.ORDERING,
                 new HostAndPort("Bank.example", 1),
                 bank.accountsKey().publicKey()));
-        GenesisProposal greedy = withBankAs(new MemberDescription(own.network(), own.member(), nodes, own.holdings()));
+        GenesisProposal greedy = withBankAs(
+                new MemberDescription(own.network(), own.member(), own.observerKey(), nodes, own.holdings()));
+        MemberFolder mill = members.get(2);
 
-        assertThat(String.join("\n", new GenesisSummary(greedy, 0).warnings()))
-                .contains("Bank owns 2 of the 5 ordering nodes", "the host Bank.example runs 2", "in the future");
+        assertThat(mill.sign(greedy))
+                .singleElement()
+                .asString()
+                .contains("Bank owns 2 of the 5 ordering nodes", "not declared a trial");
+        assertThat(mill.signatureFile()).doesNotExist();
+        assertThat(mill.sign(greedy.asTrial())).isEmpty();
+        assertThat(String.join("\n", new GenesisSummary(greedy.asTrial(), 0).warnings()))
+                .contains(
+                        "TRIAL",
+                        "Bank owns 2 of the 5 ordering nodes",
+                        "the host Bank.example runs 2",
+                        "in the future");
+    }
+
+    @Test
+    void aMemberVotesWithAKeyThatIsNotInItsFolder() throws IOException {
+        Genesis genesis = honest().genesis();
+        PublicKey governing = genesis.members().getFirst().governanceKey();
+
+        assertThat(bank.votingKeyFile(genesis)).isEqualTo(root.resolve("Bank.governance.key"));
+        assertThat(KeyFiles.read(bank.votingKeyFile(genesis)).publicKey()).isEqualTo(governing);
+        try (Stream<Path> files = Files.walk(bank.dir())) {
+            assertThat(files.filter(file -> file.toString().endsWith(".key"))
+                            .map(file -> KeyFiles.read(file).publicKey()))
+                    .contains(genesis.observerKeyOf(0).orElseThrow())
+                    .doesNotContain(governing);
+        }
+    }
+
+    /** A member that joins again, to take in new addresses, reads the description that it wrote years ago. */
+    @Test
+    void aDescriptionOfRelease04IsStillReadButFoundsNothing() throws URISyntaxException {
+        MemberDescription old = MemberDescriptionFile.read(
+                Path.of(getClass().getResource("description-0.4.json").toURI()));
+
+        assertThat(old.member().governsByClientKey()).isTrue();
+        assertThatThrownBy(() -> withBankAs(old))
+                .hasMessageContaining("an earlier release made the description of Bank");
     }
 
     @Test
@@ -179,7 +226,8 @@ class CeremonyTest {
         }
 
         MemberDescription.Node millsNode = members.get(2).description().nodes().getFirst();
-        var claim = new MemberDescription(own.network(), own.member(), List.of(millsNode), own.holdings());
+        var claim = new MemberDescription(
+                own.network(), own.member(), own.observerKey(), List.of(millsNode), own.holdings());
         MemberDescriptionFile.write(claim, List.of(bank.memberKey(), bank.memberKey()), forged);
         assertThatThrownBy(() -> MemberDescriptionFile.read(forged))
                 .hasMessageContaining(millsNode.key() + " has not signed");
@@ -195,7 +243,9 @@ class CeremonyTest {
         var thief = members.get(1).accountsKey().publicKey();
         MemberDescription.Node first = own.nodes().getFirst();
         List<MemberDescription> cheats = List.of(
-                new MemberDescription(own.network(), new Member("Bank", thief), own.nodes(), own.holdings()),
+                withKeys(own.member().withClientKey(thief), own.observerKey()),
+                withKeys(own.member().withGovernanceKey(thief), own.observerKey()),
+                withKeys(own.member(), Optional.of(thief)),
                 withFirstNode(new MemberDescription.Node(first.layer(), first.address(), thief)),
                 withFirstNode(
                         new MemberDescription.Node(first.layer(), new HostAndPort("thief.example", 1), first.key())),
@@ -235,7 +285,8 @@ class CeremonyTest {
                 "Treasury",
                 List.of(),
                 source(assets, accounts),
-                KeyProtection.NONE);
+                KeyProtection.NONE,
+                Optional.empty());
         members.add(issuer);
         members.add(member("harvest", "Farm", HEADER + "0,USD,0\n1,EUR@Treasury,1\n"));
 
@@ -281,7 +332,8 @@ class CeremonyTest {
                         "Farm",
                         List.of(),
                         source(root.resolve("assets.csv"), latin1),
-                        KeyProtection.NONE))
+                        KeyProtection.NONE,
+                        Optional.empty()))
                 .hasMessageContaining("is not UTF-8 text");
         assertThatThrownBy(() -> member("harvest", "Farm", HEADER + "0,USD," + "9".repeat(19) + "\n"))
                 .hasMessageContainingAll("line 2", "more than the largest amount");
@@ -400,7 +452,8 @@ class CeremonyTest {
                 .toList();
         Path list = Files.writeString(root.resolve("accounts.csv"), accounts);
         Path assets = Files.writeString(root.resolve("assets.csv"), "code,currency,scale,issuer\nUSD,US dollar,2,0\n");
-        return MemberFolder.create(root.resolve(name), network, name, sites, source(assets, list), KeyProtection.NONE);
+        return MemberFolder.create(
+                root.resolve(name), network, name, sites, source(assets, list), KeyProtection.NONE, Optional.empty());
     }
 
     private NodeFolder folder(NodeId node, String name) {
@@ -431,8 +484,13 @@ class CeremonyTest {
         return assemble(replacingFirst(descriptions(), description), NOW_MILLIS);
     }
 
+    private MemberDescription withKeys(Member member, Optional<PublicKey> observerKey) {
+        return new MemberDescription(own.network(), member, observerKey, own.nodes(), own.holdings());
+    }
+
     private MemberDescription withFirstNode(MemberDescription.Node node) {
-        return new MemberDescription(own.network(), own.member(), replacingFirst(own.nodes(), node), own.holdings());
+        return new MemberDescription(
+                own.network(), own.member(), own.observerKey(), replacingFirst(own.nodes(), node), own.holdings());
     }
 
     private MemberDescription withFirstAccount(ListedAccount account) {
@@ -445,7 +503,11 @@ class CeremonyTest {
     private MemberDescription withHoldings(
             List<ListedAsset> assets, List<ListedAccount> accounts, RecordLimits limits) {
         return new MemberDescription(
-                own.network(), own.member(), own.nodes(), new FoundingHoldings(assets, accounts, limits));
+                own.network(),
+                own.member(),
+                own.observerKey(),
+                own.nodes(),
+                new FoundingHoldings(assets, accounts, limits));
     }
 
     private static <T> List<T> replacingFirst(List<T> list, T first) {

@@ -66,7 +66,12 @@ class AmendmentDraftTest {
 
     @Test
     void aNewMemberGetsTheMeanReservationAndTheSpareStays() {
-        var admission = new MemberChange(Map.of("Orchard", key("orchard").publicKey()), Map.of(), Set.of(), Map.of());
+        var admission = new MemberChange(
+                List.of(new Member(
+                        "Orchard", key("orchard").publicKey(), key("its vote").publicKey())),
+                Map.of(),
+                Set.of(),
+                Map.of());
         AmendmentDraft draft = draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), admission));
 
         assertThat(draft.refusal(DEADLINE_MILLIS)).isEmpty();
@@ -80,7 +85,7 @@ class AmendmentDraftTest {
     @Test
     void aClientKeyThatStillGovernsIsReplacedInBothRoles() {
         PublicKey next = key("next").publicKey();
-        var rotation = new MemberChange(Map.of(), Map.of("Mill", next), Set.of(), Map.of());
+        var rotation = new MemberChange(List.of(), Map.of("Mill", next), Set.of(), Map.of());
 
         assertThat(rotation.appliedTo(genesis.terms()).members().get(2)).isEqualTo(new Member("Mill", next, next));
     }
@@ -102,7 +107,7 @@ class AmendmentDraftTest {
 
     @Test
     void aMemberCannotBeRemovedWhileItHasNodes() {
-        var removal = new MemberChange(Map.of(), Map.of(), Set.of("Mill"), Map.of());
+        var removal = new MemberChange(List.of(), Map.of(), Set.of("Mill"), Map.of());
 
         assertThat(draft(TermsChange.of(new TreeMap<>(), OptionalInt.empty(), removal))
                         .refusal(DEADLINE_MILLIS))

@@ -203,8 +203,8 @@ class NodeConfigTest {
         var verifier = new Verifier(GENESIS, Ed25519.SCHEME);
         return Directory.of(verifier)
                 .with(Amendment.unsigned(verifier.charters().draft(terms, deadlineMillis))
-                        .signedBy(GENESIS, 0, MEMBERS.get(0))
-                        .signedBy(GENESIS, 1, MEMBERS.get(1)));
+                        .signedBy(GENESIS, 0, signer(110))
+                        .signedBy(GENESIS, 1, signer(111)));
     }
 
     private void assertRefused(String toml, String... complaints) {
@@ -218,18 +218,29 @@ class NodeConfigTest {
     private static Genesis genesis(String name) {
         var dollars = new AssetId(0, "USD");
         return new Genesis(
-                name,
-                0,
-                Timing.STANDARD,
-                List.of(
-                        new Member("Bank", MEMBERS.get(0).publicKey()),
-                        new Member("Mill", MEMBERS.get(1).publicKey())),
-                Stream.of(Layer.values()).map(NodeConfigTest::committee).toList(),
-                OpeningAccounts.of(
-                                List.of(new Operation.DefineAsset(dollars, new Goods.Currency("US dollar", 2), 0)),
-                                Stream.of(new OpeningAccounts.Opening(
-                                        0, dollars, Keyring.of(signer(102).publicKey()), 5)))
-                        .pin());
+                        name,
+                        0,
+                        Timing.STANDARD,
+                        List.of(
+                                new Member(
+                                        "Bank",
+                                        MEMBERS.get(0).publicKey(),
+                                        signer(110).publicKey()),
+                                new Member(
+                                        "Mill",
+                                        MEMBERS.get(1).publicKey(),
+                                        signer(111).publicKey())),
+                        Stream.of(Layer.values()).map(NodeConfigTest::committee).toList(),
+                        OpeningAccounts.of(
+                                        List.of(new Operation.DefineAsset(
+                                                dollars, new Goods.Currency("US dollar", 2), 0)),
+                                        Stream.of(new OpeningAccounts.Opening(
+                                                0,
+                                                dollars,
+                                                Keyring.of(signer(102).publicKey()),
+                                                5)))
+                                .pin())
+                .asTrial(true);
     }
 
     private static Committee committee(Layer layer) {
