@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
         name = "given-up",
         description = "A stopped executor's owner: list the transactions that it ran and a forced recovery gave up.")
 final class GivenUpCommand extends BaseCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER|NODE", description = StoppedNode.NAMING + " Data alone needs your --dir too.")
+    @Parameters(paramLabel = "FOLDER|NODE", description = NodeData.NAMING + " Data alone needs your --dir too.")
     String target;
 
     @Option(
@@ -46,7 +46,7 @@ final class GivenUpCommand extends BaseCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         UserFiles.requireWritable(out);
-        StoppedNode node = StoppedNode.named(target, common);
+        NodeData node = NodeData.named(target, common);
         Verifier verifier = node.files()
                 .map(NodeFiles::directory)
                 .orElseGet(this::membersDirectory)

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
             "Tells whose it is, how far it came, what it holds and owes, and whether it is damaged or unreadable (exit code 1)."
         })
 public final class InspectCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER|NODE", description = StoppedNode.NAMING)
+    @Parameters(paramLabel = "FOLDER|NODE", description = NodeData.NAMING)
     String target;
 
     // Saves reading the whole store. The gain was not measured. Off because damage then goes unseen. Turn it on when
@@ -38,7 +38,7 @@ public final class InspectCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        StoppedNode node = StoppedNode.named(target, common);
+        NodeData node = NodeData.named(target, common);
         try {
             var found = new DatabaseInspection(node.database(), node.files(), !quick);
             common.print(asJson(found), forPeople(found));

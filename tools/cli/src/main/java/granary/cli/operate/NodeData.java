@@ -16,11 +16,11 @@ import java.util.Optional;
  *
  * @param files the node's other files, which data that was moved aside or backed up lacks
  */
-record StoppedNode(Path database, Optional<NodeFiles> files) {
+record NodeData(Path database, Optional<NodeFiles> files) {
     static final String NAMING =
             "A node's folder, its node.toml or its data; or, in a local network, a node such as execution:2.";
 
-    static StoppedNode named(String target, CommonOptions common) {
+    static NodeData named(String target, CommonOptions common) {
         Path named = pathOf(target, common);
         Path config = Files.isRegularFile(named) ? named : named.resolve("node.toml");
         Optional<NodeFiles> files =
@@ -31,7 +31,7 @@ record StoppedNode(Path database, Optional<NodeFiles> files) {
             throw new SetupException(
                     folder + " holds no node's data. A node that starts on it will know that it has lost its disk");
         }
-        return new StoppedNode(database, files);
+        return new NodeData(database, files);
     }
 
     private static Path pathOf(String target, CommonOptions common) {
