@@ -16,6 +16,7 @@ One replica may lack a key or a route that another has, so it would say `missing
 
 A request that was waiting when the note was written must not go on to the next link, or it would pay after its caller had heard of the mistake.
 It answers `unanswered`. The chain is searched with doubling steps, since a caller may repeat a mistake for ever.
+[B2217](bugs/B2217-a-held-try-pays-after-corrected.md) later showed that no note can stop a try that has not arrived yet. Mistakes now write none, and promise nothing of other tries.
 
 ## Accounts that are opened at once
 

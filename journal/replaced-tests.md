@@ -1462,6 +1462,12 @@ It now waits for that too, with the same limit. With a pause of 50 to 800 ms bef
 To find more such races, tests were run with a preloaded library that stops each of a JVM's threads at random, for 10 to 500 ms. That test's old form then failed 23 times in 30.
 The unit tests that run in real time had 13 such rounds. The ITs had two, except `BenchIT` and `CampaignIT`, which had none, and four that had one. Only the two races below showed.
 
+## The promise of `corrected`
+
+[B2217](bugs/B2217-a-held-try-pays-after-corrected.md) withdrew the promise that no earlier try pays after a mistake. Four tests of it in `UnpaidAnswersIT` and one in `ReplicasIT` went with it, and a held try is now tested against a cancellation.
+`aMistakeAtOneGatewayNeverHidesAPaymentThroughAnother` keeps its fault and its load. It now demands `look-up` during the halt, and then that exactly the keys which cannot be cancelled have paid, and say so at the gateway that lacks the signer.
+In the nemesis, `mistake-is-corrected` asked that a bad bulk's last answer be `corrected`. `mistake-sends-nothing` asks that every answer which calls it a mistake has `"sent": false`, under faults too, and the feeds must still show none of it.
+
 ## Requests that must be sent within a short wait
 
 Under those stalls `InterbankIT` failed once: `openWithoutPaying` expected 202 from a request with `wait=2`, and got 503. By reading, that is `unanswered`, the right answer if nothing was sent in the time.

@@ -35,4 +35,4 @@ In `UnpaidAnswersIT`, `aTryThatArrivesAfterItsCopyWasCalledAMistakePaysOnlyIfIts
 
 Found by independent testing of the fix, by a model. A held try paid after a retry that had lost a byte was `corrected`, since that note had no fingerprint. Such a note now counts for every request under the key, at the cost of one 503. A readable body that differs is still another request. `aMistakeUnderAnUnusedKeyIsToBeCorrected` tests it.
 
-What is left is open as [B2217](B2217-a-held-try-pays-after-corrected.md).
+What was left is [B2217](B2217-a-held-try-pays-after-corrected.md), whose fix removed these notes and their tests.

@@ -453,7 +453,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2214](B2214-routed-bulk-of-many-payers.md) | A routed bulk from thousands of payers never paid, and blocked its route | fixed |
 | [B2215](B2215-a-refused-payment-used-up-a-route.md) | One debtor's unfunded payment had another's rejected as ED05 | fixed |
 | [B2216](B2216-feeds-ended-in-a-halt.md) | Feeds ended in a halt | fixed |
-| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try can still pay after `corrected` | open |
+| [B2217](B2217-a-held-try-pays-after-corrected.md) | A held try could still pay after `corrected` | fixed |
 | [B2218](B2218-an-owners-replica-lacks-one-route.md) | An owner's replica that lacked one route ended a begun bulk's transfers | fixed |
 | [B2219](B2219-a-routed-file-is-not-sent-in-lots.md) | A routed `pain.001` of very many payers was not sent in lots | fixed |
 | [B2220](B2220-a-fast-clock-fills-the-send-window.md) | With a fast clock, early transactions filled a gateway's send window | fixed |

@@ -287,7 +287,7 @@ class InterbankIT extends GatewayFixture {
 
             @Override
             public void requireDebtor(long account) {
-                if (checks > 1 && urgent.isEmpty()) {
+                if (checks > 0 && urgent.isEmpty()) {
                     urgent = assertDoesNotThrow(() -> initiate("urgent", shared, repeat));
                 }
             }

@@ -9,15 +9,8 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.disk.Folders;
 import granary.testkit.Slow;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.net.Socket;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -175,7 +168,6 @@ class ReplicasIT extends ReplicasFixture {
         replicas.get(1).kill();
         replicas.get(1).start();
         List<NodeId> quorumBreakers = List.of(NodeId.ordering(0), NodeId.ordering(1));
-        var told = new ArrayList<CompletableFuture<Reply>>();
         network.pause(quorumBreakers);
         try {
             List<CompletableFuture<Reply>> held = IntStream.range(0, 10)
@@ -183,54 +175,26 @@ class ReplicasIT extends ReplicasFixture {
                             replica(1).signedUntilSent(TRANSFERS + "?wait=2", "held " + each, transfer(payer, 21, "1")))
                     .toList();
             assertThat(held).allMatch(reply -> reply.join().status() == 202);
-            IntStream.range(0, 10)
-                    .forEach(each -> told.add(replica(0).signed(TRANSFERS, "held " + each, transfer(payer, 21, "1"))));
-            replica(0)
-                    .signed(TRANSFERS + "?wait=1", "unheld", transfer(payer, 21, "1"))
-                    .join()
-                    .problem("unanswered");
+            assertThat(IntStream.range(0, 10)
+                            .mapToObj(each -> replica(0).signed(TRANSFERS, "held " + each, transfer(payer, 21, "1")))
+                            .map(reply -> reply.join()
+                                    .problem("missing-signer")
+                                    .get("retry")
+                                    .stringValue()))
+                    .containsOnly("look-up");
         } finally {
             network.resume(quorumBreakers);
         }
 
-        long settled =
-                told.stream().filter(reply -> reply.join().status() == 200).count();
-        told.stream()
-                .map(CompletableFuture::join)
-                .filter(reply -> reply.status() != 200)
-                .forEach(reply -> reply.problem("missing-signer"));
+        long settled = IntStream.range(0, 10)
+                .filter(each -> replica(0).delete("/v1/keys/held%20" + each).status() != 200)
+                .peek(each -> replica(0)
+                        .signed(TRANSFERS, "held " + each, transfer(payer, 21, "1"))
+                        .join()
+                        .ok())
+                .count();
         replica(1).signed(TRANSFERS, transfer(payer, 22, "1")).ok();
         assertThat(gain(21)).isEqualTo(settled);
-    }
-
-    /** The retry arrives before the mistake, but its body only after the mistake has been mended. */
-    @Test
-    void aRequestThatWasWaitingWhileItsCopyWasCalledAMistakeDoesNotPay() throws IOException {
-        long payer = gateway.get("/v1/members/9").ok().get("next_account").longValue();
-        String order = transfer(payer, 24, "1");
-        byte[] body = order.replace('\'', '"').getBytes(StandardCharsets.US_ASCII);
-        URI url = process.url().orElseThrow();
-        try (var slow = new Socket(url.getHost(), url.getPort())) {
-            String head =
-                    "POST /v1/transfers?wait=120 HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: slow\r\nExpect: 100-continue\r\n"
-                            + "Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n";
-            String token =
-                    Files.readString(network.dir().resolve("gateway/token")).strip();
-            slow.getOutputStream().write(head.formatted(token, body.length).getBytes(StandardCharsets.US_ASCII));
-            var answer = new BufferedReader(new InputStreamReader(slow.getInputStream(), StandardCharsets.US_ASCII));
-            assertThat(answer.readLine() + answer.readLine()).contains(" 100 ");
-            gateway.signed(TRANSFERS, transfer(25, 26, "1")).ok();
-            gateway.signed(TRANSFERS, "slow", order).join().problem("unknown-account");
-            assertThat(open("UNIT@0", 9)).isEqualTo(payer);
-            gateway.signed(TRANSFERS, transfer(25, payer, "5")).ok();
-
-            slow.getOutputStream().write(body);
-
-            assertThat(answer.readLine()).contains(" 503 ");
-        }
-        assertThat(gain(24)).isZero();
-        gateway.signed(TRANSFERS, "slow", order).join().problem("unanswered");
-        gateway.signed(TRANSFERS, "slow", order).join().ok();
     }
 
     @Test

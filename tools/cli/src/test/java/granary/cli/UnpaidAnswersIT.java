@@ -4,17 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.client.keys.Claimant;
 import granary.client.keys.KeyView;
+import granary.client.keys.KeyedNote;
+import granary.client.keys.Note;
 import granary.client.keys.PaymentKeys;
+import granary.gateway.keys.KeyChain;
 import granary.gateway.keys.RequestNames;
-import granary.protocol.genesis.NodeId;
+import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.TransactionId;
-import granary.testkit.KnownBug;
 import granary.testkit.Slow;
 import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -65,21 +64,63 @@ class UnpaidAnswersIT extends GatewayFixture {
         assertThat(gateway.balance(11)).isEqualTo("1000020");
     }
 
+    /** B2217. The last try may be an earlier one that a proxy has held up. */
     @Test
-    void aMistakeUnderAnUnusedKeyIsToBeCorrected() {
-        String order = transfer(14, 15, "5");
+    void aMistakeSaysOnlyThatItSentNothingAndLeavesItsKeyUnused(@TempDir Path cache) {
         try (GatewayCaller low = callerWith("small --may sign --ceiling UNIT@0=4")) {
-            assertThat(retryIn(low.signed(TRANSFERS, "typo", order).join())).isEqualTo("corrected");
-            assertThat(retryIn(low.signed(TRANSFERS, "typo", "{").join())).isEqualTo("corrected");
-            // The unreadable body may have been a spoilt retry of this one.
-            low.signed(TRANSFERS, "typo", transfer(14, 15, "4")).join().problem("unanswered");
+            for (String mistake : List.of(transfer(14, 15, "5"), transfer(14, 15, "0.4"), "{")) {
+                GatewayCaller.Reply reply =
+                        low.signed(TRANSFERS, "typo", mistake).join();
+                assertThat(retryIn(reply)).isEqualTo("look-up");
+                assertThat(reply.json().path("sent").toString()).isEqualTo("false");
+            }
+            try (PaymentKeys log = PaymentKeys.open(cache, client, claimant())) {
+                assertThat(log.viewNow(PaymentKeys.within(TIMEOUT))
+                                .find(chainOf("typo").link(0)))
+                        .isEmpty();
+            }
             low.signed(TRANSFERS, "typo", transfer(14, 15, "4")).join().ok();
         }
     }
 
+    @Test
+    void anErrorOfARequestThatHasSentDoesNotDenyIt() {
+        JsonNode refusal =
+                gateway.signed(TRANSFERS, transfer(16, 17, "999999999")).problem("refused:insufficient-funds");
+
+        assertThat(refusal.has("sent")).isFalse();
+    }
+
+    /** B2217. */
+    @Test
+    void aHeldTryDoesNotPayOnceItsKeyHasBeenCancelled() {
+        gateway.signed(TRANSFERS, "spoilt", transfer(40, 41, "1.5")).join().problem("wrong-scale");
+        gateway.delete("/v1/keys/spoilt").ok();
+
+        gateway.signed(TRANSFERS, "spoilt", transfer(40, 41, "15")).join().problem("cancelled");
+        assertThat(gateway.balance(41)).isEqualTo("1000000");
+    }
+
+    @Test
+    void theNotesThatRelease04WroteForMistakesLeaveAKeyToPayOnce(@TempDir Path cache) {
+        try (PaymentKeys log = PaymentKeys.open(cache, client, claimant())) {
+            var _ = log.write(
+                    Stream.of(0, 1, 2)
+                            .map(index -> new KeyedNote(
+                                    chainOf("noted").link(index), new Fingerprint(index, 1), new Note.Rejected(0)))
+                            .toList(),
+                    PaymentKeys.within(TIMEOUT));
+        }
+        gateway.get("/v1/keys/noted").problem("not-found");
+
+        gateway.signed(TRANSFERS, "noted", transfer(42, 43, "5")).join().ok();
+        gateway.signed(TRANSFERS, "noted", transfer(42, 43, "5")).join().ok();
+        assertThat(gateway.balance(43)).isEqualTo("1000005");
+    }
+
     /** B2032. */
     @Test
-    void aBulkThatHasBegunIsNeverToBeCorrected() throws IOException {
+    void aBulkThatHasBegunIsNeverCalledUnpaid() throws IOException {
         String orders = bulk(3, _ -> transfer(20, 21, "5"));
         openWithoutPaying(gateway, "begun", orders);
 
@@ -105,86 +146,11 @@ class UnpaidAnswersIT extends GatewayFixture {
     void aKeyIsLookedUpBeforeAnyClockJudgesItsRequest() {
         var ahead = TransactionId.at(System.currentTimeMillis() + 3_600_000, new SplittableRandom(1));
         String order = transfer(24, 25, "5").replace("}", ", 'id': '" + ahead + "'}");
-        assertThat(retryIn(gateway.signed(TRANSFERS, "ahead", order).join())).isEqualTo("corrected");
+        assertThat(retryIn(gateway.signed(TRANSFERS, "ahead", order).join())).isEqualTo("look-up");
 
         gateway.delete("/v1/keys/ahead").ok();
 
         gateway.signed(TRANSFERS, "ahead", order).join().problem("cancelled");
-    }
-
-    /** B2034. A try that was held up on its way looks the same as one that was sent after the answer. */
-    @Test
-    void aTryThatArrivesAfterItsCopyWasCalledAMistakePaysOnlyIfItsCallerSendsItAgain() {
-        long payer = gateway.get("/v1/members/9").ok().get("next_account").longValue();
-        String order = transfer(payer, 31, "1");
-        gateway.signed(TRANSFERS, "late", order).join().problem("unknown-account");
-        gateway.signed(TRANSFERS, transfer(30, open("UNIT@0", 9), "5")).ok();
-
-        gateway.signed(TRANSFERS, "late", order).join().problem("unanswered");
-        assertThat(gateway.balance(31)).isEqualTo("1000000");
-
-        gateway.signed(TRANSFERS, "late", order).join().ok();
-    }
-
-    /** B2034. */
-    @Test
-    void noNumberOfAbandonedTriesPaysAfterAMistake() throws IOException {
-        long payer = gateway.get("/v1/members/8").ok().get("next_account").longValue();
-        String order = transfer(payer, 35, "1").replace('\'', '"');
-        gateway.signed(TRANSFERS, "abandoned", order).join().problem("unknown-account");
-        gateway.signed(TRANSFERS, transfer(34, open("UNIT@0", 8), "5")).ok();
-        URI url = process.url().orElseThrow();
-        String request = ("POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: abandoned\r\n"
-                        + "Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s")
-                .formatted(
-                        Files.readString(network.dir().resolve("gateway/token")).strip(), order.length(), order);
-        List<NodeId> executors = network.genesis().execution().nodes();
-
-        for (int tries = 0; tries < 3; tries++) {
-            try (var socket = new Socket(url.getHost(), url.getPort())) {
-                // The gateway cannot read the payer's keys until the caller has gone.
-                network.pause(executors);
-                try {
-                    socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
-                    socket.shutdownOutput();
-                } finally {
-                    network.resume(executors);
-                }
-                assertThat(socket.getInputStream())
-                        .asString(StandardCharsets.UTF_8)
-                        .startsWith("HTTP/1.1 503");
-            }
-        }
-        assertThat(gateway.balance(35)).isEqualTo("1000000");
-    }
-
-    /** The retry's amount was spoilt on its way, and the first try is delivered only after the answer. */
-    @Test
-    @KnownBug(value = "B2217", failsWith = "the held try")
-    void aHeldTryDoesNotPayAfterAReadableButDifferentRetryWasCalledAMistake() {
-        assertThat(retryIn(gateway.signed(TRANSFERS, "spoilt", transfer(40, 41, "1.5"))
-                        .join()))
-                .isEqualTo("corrected");
-
-        GatewayCaller.Reply held =
-                gateway.signed(TRANSFERS, "spoilt", transfer(40, 41, "15")).join();
-
-        assertThat(held.status()).as("the held try").isNotIn(200, 202);
-    }
-
-    /** A proxy delivers two tries that their caller gave up before the answer, and waits for each. */
-    @Test
-    @KnownBug(value = "B2217", failsWith = "the second held try")
-    void twoHeldTriesOnOpenConnectionsDoNotPayAfterAMistake() {
-        long payer = gateway.get("/v1/members/7").ok().get("next_account").longValue();
-        String order = transfer(payer, 43, "1");
-        gateway.signed(TRANSFERS, "proxied", order).join().problem("unknown-account");
-        gateway.signed(TRANSFERS, transfer(42, open("UNIT@0", 7), "5")).ok();
-
-        gateway.signed(TRANSFERS, "proxied", order).join().problem("unanswered");
-        GatewayCaller.Reply second = gateway.signed(TRANSFERS, "proxied", order).join();
-
-        assertThat(second.status()).as("the second held try").isNotIn(200, 202);
     }
 
     /** B2221. If another gateway takes a number whose key is unused, the caller's id is used up by {@code already-exists}. */
@@ -199,10 +165,8 @@ class UnpaidAnswersIT extends GatewayFixture {
                         "{'id': '%s', 'operations': %s}".formatted(id, Collections.nCopies(openings, opening)))
                 .ok();
 
-        int member = network.genesis().members().size() - 1;
-        var claimant = new Claimant(network.genesis(), member, network.keys().memberClient(member), KeyLog.REQUESTS);
-        var names = new RequestNames(claimant.secret());
-        try (PaymentKeys log = PaymentKeys.open(cache, client, claimant)) {
+        var names = new RequestNames(claimant().secret());
+        try (PaymentKeys log = PaymentKeys.open(cache, client, claimant())) {
             KeyView view = log.viewNow(PaymentKeys.within(TIMEOUT));
             assertThat(opened.get("accounts")
                             .valueStream()
@@ -212,6 +176,15 @@ class UnpaidAnswersIT extends GatewayFixture {
                     .allMatch(use -> use.transaction().id().equals(id)
                             || use.height() < opened.get("height").longValue());
         }
+    }
+
+    private Claimant claimant() {
+        int member = network.genesis().members().size() - 1;
+        return new Claimant(network.genesis(), member, network.keys().memberClient(member), KeyLog.REQUESTS);
+    }
+
+    private KeyChain chainOf(String key) {
+        return new KeyChain(new RequestNames(claimant().secret()), key);
     }
 
     private static String retryIn(GatewayCaller.Reply reply) {

@@ -52,7 +52,6 @@ public record FilePayer(
         Supplier<Duration> timeLeft) {
     /** Opens the file unless that has been done, and decides whatever of it is undecided. */
     public StatusReport pay(PaymentInitiation file) {
-        mandate.requireInForce();
         debtorsOf(file).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);

@@ -33,7 +33,7 @@ public interface Mandate {
     /** Records these transfers, rejections or cancellations, before they are sent. */
     default void signed(List<TransactionKey> transactions) {}
 
-    /** Checks that the mandate still holds, once a file has arrived and before anything is sent. */
+    /** Checks that the mandate still holds, before anything is sent. */
     default void requireInForce() {}
 
     /** Counts the answer to a transfer that this request sent. */

@@ -10,7 +10,7 @@ import granary.gateway.http.ErrorMapper;
 import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
-import granary.gateway.http.Unpaid;
+import granary.gateway.http.RetryAdvice;
 import granary.gateway.keys.BulkOpening;
 import granary.gateway.keys.BulkRoutes;
 import granary.gateway.keys.KeyChain;
@@ -22,15 +22,13 @@ import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.transaction.Transaction;
-import granary.protocol.transaction.TransactionBody;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 
 /**
  * Takes one request to its key's one outcome, by the rules of {@link granary.gateway.keys}. It says nothing final that a
- * used key does not prove. Even a mistake is first written as a note, which defeats any attempt that another gateway has
- * in flight. Only the request's thread uses it.
+ * used key does not prove, so a mistake says nothing of the key's other tries. Only the request's thread uses it.
  */
 final class KeyedPayment {
     private final GatewayServices services;
@@ -40,7 +38,6 @@ final class KeyedPayment {
     private final Fingerprint fingerprint;
     private final boolean bulk;
     private final AttemptSigner signer;
-    private final MistakeNotes mistakes;
 
     /** A bulk's transfers, as they were signed along with its opening, until they are sent. */
     private List<Transaction> unsent = List.of();
@@ -48,7 +45,6 @@ final class KeyedPayment {
     KeyedPayment(
             GatewayServices services,
             ApiCall call,
-            MistakeNotes mistakes,
             PaymentRequest request,
             Fingerprint fingerprint,
             boolean bulk,
@@ -59,7 +55,6 @@ final class KeyedPayment {
         this.fingerprint = fingerprint;
         this.bulk = bulk;
         keys = services.requestKeys();
-        this.mistakes = mistakes;
         signer = new AttemptSigner(services.genesis().timing(), call, request, fingerprint, notAfterMillis);
     }
 
@@ -116,33 +111,28 @@ final class KeyedPayment {
             return claim(chain, view);
         } catch (RuntimeException failure) {
             ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
-            Optional<Unpaid> proof = mistakes.prove(fingerprint, call::timeLeft);
-            if (proof.isPresent()) {
-                throw mistake.provenBy(proof.get());
-            }
-            return new KeyAnswer.Used(
-                    keys.find(keys.log().view(call::timeLeft), key).orElseThrow(() -> mistake), Optional.empty());
+            // The problem keeps its code even if a sibling could sign, or its caller would repeat a mistake for ever.
+            KeyUse use = keys.find(keys.log().viewNow(call::timeLeft), key)
+                    .orElseThrow(() -> mistake.advising(RetryAdvice.LOOK_UP));
+            return new KeyAnswer.Used(use, Optional.empty());
         }
     }
 
     /** Returns the first use that does not pass on, unless the time runs out. */
     private KeyAnswer claim(KeyChain chain, KeyView view) {
         for (int index = chain.endIn(view).index(); ; index++) {
-            int link = index;
+            PaymentKey link = chain.link(index);
             unsent = List.of();
             KeyAnswer answer = keys.log()
-                    .use(List.of(chain.link(link)), call::timeLeft, attempt -> attempt(attempt, chain, link))
+                    .use(List.of(link), call::timeLeft, attempt -> attempt(attempt, link))
                     .getFirst();
             if (!(answer instanceof KeyAnswer.Used(KeyUse use, var _)) || !KeyChain.passesOn(use)) {
                 return answer;
-            } else if (use.fingerprint().equals(keys.names().reopening(fingerprint))) {
-                throw mistakes.sendAgain();
             }
         }
     }
 
-    private List<Transaction> attempt(Attempt attempt, KeyChain chain, int link) {
-        PaymentKey key = chain.link(link);
+    private List<Transaction> attempt(Attempt attempt, PaymentKey key) {
         unsent = List.of();
         List<Transaction> signed;
         if (!bulk) {
@@ -152,14 +142,7 @@ final class KeyedPayment {
         } else {
             signed = signer.whole(attempt, keys.names().items(key, fingerprint, request.size()));
         }
-        if (signed.getFirst().body().isNote()) {
-            return signer.logged(signed);
-        }
-        Optional<TransactionBody> reopening = mistakes.reopening(attempt, chain, link, fingerprint);
-        if (reopening.isPresent()) {
-            call.admitNote();
-            return attempt.signNotes(List.of(reopening.get()));
-        } else if (!bulk) {
+        if (!bulk || signed.getFirst().body().isNote()) {
             return signer.logged(signed);
         }
         if (signed.size() == request.size()) {

@@ -85,6 +85,7 @@ public record PaymentFileRoutes(
         @Override
         public void requireInForce() {
             call.requireStillAdmitted();
+            call.beginSending();
         }
 
         @Override
@@ -105,6 +106,7 @@ public record PaymentFileRoutes(
 
     private void pay(ApiCall call) {
         PaymentInitiation file = Pain001.read(call.xmlBody());
+        call.requireStillAdmitted();
         long debtors =
                 file.transfers().stream().map(CreditTransfer::debtor).distinct().count();
         call.share().hold(MemoryCosts.ofPayments(file.transfers().size(), debtors));

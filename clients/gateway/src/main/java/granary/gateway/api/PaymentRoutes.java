@@ -108,7 +108,6 @@ public final class PaymentRoutes implements RouteGroup {
             var _ = key.text();
         }
         List<String> names = Stream.concat(known.stream(), Stream.of(NOT_AFTER)).toList();
-        var mistakes = new MistakeNotes(keys, call, key);
         Fingerprint fingerprint = KeyedNote.NO_CONTENT;
         KeyedPayment payment;
         try {
@@ -121,14 +120,16 @@ public final class PaymentRoutes implements RouteGroup {
             payment = new KeyedPayment(
                     services,
                     call,
-                    mistakes,
                     read.apply(fields),
                     fingerprint,
                     fields.has(TRANSFERS),
                     fields.optionalText(NOT_AFTER).map(time -> ApiCall.millis(NOT_AFTER, time, Instant::toEpochMilli)));
         } catch (RuntimeException failure) {
             ProblemException mistake = ErrorMapper.mistake(failure).orElseThrow(() -> failure);
-            throw mistakes.ofUnreadable(mistake, fingerprint);
+            if (!fingerprint.equals(KeyedNote.NO_CONTENT) && !mistake.is(Problem.NOT_GRANTED)) {
+                requireNoOtherRequest(key, fingerprint);
+            }
+            throw mistake;
         }
         try (KeyTurns.Turn turn =
                 turns.take(key.parsed().orElse(key.oldSpellings().getFirst()), call::timeLeft)) {
@@ -139,6 +140,15 @@ public final class PaymentRoutes implements RouteGroup {
                     .orElseGet(() -> keys.log().view(call::timeLeft));
             return payment.pay(key, view);
         }
+    }
+
+    /** Mending a body will not help if the key is known to be another request's. */
+    private void requireNoOtherRequest(IdempotencyKey key, Fingerprint fingerprint) {
+        RequestKeys keys = services.requestKeys();
+        keys.log()
+                .latest()
+                .flatMap(view -> keys.find(view, key))
+                .ifPresent(use -> KeyedPayment.requireSameRequest(use, fingerprint));
     }
 
     private boolean isUnused(ApiCall call) {

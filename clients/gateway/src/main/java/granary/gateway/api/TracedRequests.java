@@ -85,6 +85,7 @@ record TracedRequests(GatewayServices services, ApiCall call, PaymentRequest req
     }
 
     private void write(List<KeyedNote> notes) {
+        call.beginSending();
         var _ = LogImport.requireUsed(services.requestKeys().log().write(notes, call::timeLeft));
     }
 }

@@ -34,6 +34,7 @@ public record TransactionRoutes(GatewayServices services) implements RouteGroup 
 
     private void submit(ApiCall call) {
         Transaction transaction = verified(call.body(List.of("transaction")).text("transaction"));
+        call.beginSending();
         Answer answer = shown(services.outcomes()
                 .charge(
                         call,

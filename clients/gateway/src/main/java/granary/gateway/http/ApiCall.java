@@ -25,7 +25,6 @@ import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -125,6 +124,7 @@ public final class ApiCall {
     public void logSignatures(List<TransactionKey> signed) {
         admission.logSignature(
                 notes.caller(), signatureLine(signed, HASH_DIGITS), bodyLength + STORED_BYTES * signed.size());
+        beginSending();
     }
 
     /**
@@ -143,22 +143,12 @@ public final class ApiCall {
     public void admitNote() {
         requireStillAdmitted();
         admission.store(notes.caller(), STORED_BYTES);
+        beginSending();
     }
 
-    /**
-     * Whether the caller has closed its connection. The body must have been read. Looking may take a byte of a pipelined
-     * request, and the connection then ends with this answer.
-     */
-    public boolean isAbandoned() {
-        try {
-            int count = RequestAdmission.connectionOf(context).fill(BufferUtil.allocate(1));
-            if (count != 0) {
-                context.header("Connection", "close");
-            }
-            return count < 0;
-        } catch (IOException _) {
-            return true;
-        }
+    /** Must be called before anything else is sent to the ledger, or an error would say that nothing was. */
+    public void beginSending() {
+        notes.beginSending();
     }
 
     /** Counts the outcome of a transaction that this request sent. */

@@ -8,9 +8,10 @@ import java.util.stream.Stream;
 public final class ErrorCatalogue {
     private ErrorCatalogue() {}
 
+    /** Each has the advice that a payer gets. */
     public static List<ProblemType> all() {
         return Stream.concat(
-                        Stream.of(Problem.values()).map(Problem::type),
+                        Stream.of(Problem.values()).map(Problem::type).map(ErrorCatalogue::forPayers),
                         Stream.of(Outcome.values())
                                 .filter(outcome -> outcome != Outcome.SETTLED)
                                 .map(ErrorCatalogue::refusal))
@@ -21,6 +22,12 @@ public final class ErrorCatalogue {
     public static ProblemType refusal(Outcome outcome) {
         RetryAdvice retry = outcome.usesId() ? RetryAdvice.NEW_KEY : RetryAdvice.LOOK_UP;
         return new ProblemType(outcome.toString(), 422, retry, title(outcome));
+    }
+
+    private static ProblemType forPayers(ProblemType type) {
+        return type.retry() == RetryAdvice.CORRECTED
+                ? new ProblemType(type.code(), type.status(), RetryAdvice.LOOK_UP, type.title())
+                : type;
     }
 
     private static String title(Outcome outcome) {

@@ -80,7 +80,13 @@ public final class ErrorMapper {
 
     private static ProblemException advised(ProblemException problem, Context context) {
         return Unpaid.adviceFor(
-                context.req().getMethod(), context.path(), context.header("Idempotency-Key") != null, problem);
+                context.req().getMethod(),
+                context.path(),
+                context.header("Idempotency-Key") != null,
+                RequestLogContext.find(context)
+                        .filter(RequestLogContext::mayHaveSent)
+                        .isPresent(),
+                problem);
     }
 
     private ProblemException problem(Throwable failure) {
@@ -151,6 +157,8 @@ public final class ErrorMapper {
                         request.getMethod(),
                         String.valueOf(request.getHttpURI().getPath()),
                         request.getHeaders().contains("Idempotency-Key"),
+                        // Jetty also answers here for a route that has thrown an Error.
+                        response.getStatus() >= 500,
                         ofStatus(
                                 response.getStatus(), String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE))))
                 .toJson();

@@ -42,11 +42,15 @@ public final class ProblemException extends RuntimeException {
         return this;
     }
 
+    boolean hasResult() {
+        return extensions.has("result");
+    }
+
     boolean isProven() {
         return proven;
     }
 
-    ProblemException advising(RetryAdvice retry) {
+    public ProblemException advising(RetryAdvice retry) {
         var advised = new ProblemException(
                 new ProblemType(type.code(), type.status(), retry, type.title()), String.valueOf(getMessage()));
         advised.extensions.setAll(extensions);

@@ -19,6 +19,7 @@ final class RequestLogContext {
     private @Nullable RequestClass requestClass;
     private @Nullable String query;
     private @Nullable String problem;
+    private boolean mayHaveSent;
 
     private RequestLogContext(Context context, Authenticator.Identity identity) {
         this.context = context;
@@ -57,6 +58,14 @@ final class RequestLogContext {
     /** Only a query whose parameters the route knows is logged, since a caller may have put its token in another. */
     void acceptQuery() {
         query = context.queryString();
+    }
+
+    void beginSending() {
+        mayHaveSent = true;
+    }
+
+    boolean mayHaveSent() {
+        return mayHaveSent;
     }
 
     void fail(String code) {

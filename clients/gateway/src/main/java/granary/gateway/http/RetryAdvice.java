@@ -6,11 +6,11 @@ import java.util.Locale;
 public enum RetryAdvice {
     /** The caller sends the same request again, with the same idempotency key. An earlier try may have run. */
     SAME,
-    /** Nothing has been paid under the key, and no earlier try of this request will pay. */
+    /** The request is a mistake. Only one that can never pay, such as a read, is told this. Any other gets {@link #LOOK_UP}. */
     CORRECTED,
     /** The outcome is final, and nothing moved. Another attempt needs a new idempotency key. */
     NEW_KEY,
-    /** An earlier try or another transaction under this name may have paid, and the same request will not tell. */
+    /** The same request will not help. Another try or another transaction under this name may have paid, or may yet. */
     LOOK_UP;
 
     boolean saysUnpaid() {

@@ -5,10 +5,11 @@ import granary.protocol.keys.log.KeyUse;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import tools.jackson.databind.node.BooleanNode;
 
 /**
- * The ledger's proof that a request has paid nothing, and that no try of it which is on its way will. Any try may be a
- * retry, so without such a proof {@link #adviceFor} never lets a payer hear {@code corrected} or {@code new-key}.
+ * The ledger's proof that a key or an id is used up, and has paid nothing. Any try may be a retry, and another may still be on
+ * its way, so without such a proof {@link #adviceFor} never lets a payer hear {@code new-key}.
  */
 public final class Unpaid {
     private static final Unpaid PROOF = new Unpaid();
@@ -36,16 +37,27 @@ public final class Unpaid {
     }
 
     /**
-     * Returns the problem as a request with that method and path may be told it. If this gateway lacks a key or a route,
-     * the same request may yet be paid. Any other problem keeps its code, since sending it unchanged will not help.
+     * Returns the problem as a request with that method and path may be told it. A payer learns whether this very request
+     * has certainly sent nothing.
      */
-    static ProblemException adviceFor(String method, String path, boolean hasKey, ProblemException problem) {
+    static ProblemException adviceFor(
+            String method, String path, boolean hasKey, boolean mayHaveSent, ProblemException problem) {
         // A redirection can turn a POST into a GET. Only a request that needs a key and has none names nothing.
         boolean mayPay = hasKey
                 || !(List.of("GET", "HEAD", "OPTIONS").contains(method) || problem.is(Problem.BAD_IDEMPOTENCY_KEY));
-        if (!mayPay || NEVER_SENDS.matcher(path).matches() || !problem.retry().saysUnpaid() || problem.isProven()) {
+        if (!mayPay || NEVER_SENDS.matcher(path).matches()) {
             return problem;
         }
+        ProblemException advised = problem.retry().saysUnpaid() && !problem.isProven() ? unproven(problem) : problem;
+        // An outcome is told alike to every try.
+        return mayHaveSent || advised.hasResult() ? advised : advised.with("sent", BooleanNode.FALSE);
+    }
+
+    /**
+     * If this gateway lacks a key or a route for a bulk or a file that may have begun, a sibling may finish it. Any other
+     * problem keeps its code, since sending it unchanged will not help.
+     */
+    private static ProblemException unproven(ProblemException problem) {
         return problem.is(Problem.MISSING_SIGNER) || problem.is(Problem.NO_ROUTE)
                 ? Problem.SIGNER_UNAVAILABLE.because(String.valueOf(problem.getMessage()))
                 : problem.advising(RetryAdvice.LOOK_UP);

@@ -11,8 +11,8 @@ import java.util.Optional;
 
 /** The payment keys of one {@code Idempotency-Key}. A link is tried only once the one before it has passed on. */
 public record KeyChain(RequestNames names, String name) {
-    /** The note that a request was a mistake. Its caller may correct it, and keep the key. */
-    public static final Note MISTAKE = new Note.Rejected(0);
+    /** Release 0.4 wrote this note for a request that was a mistake. The key may have paid under a later link. */
+    private static final Note MISTAKE = new Note.Rejected(0);
 
     private static final Bytes NUMBER_WAS_CHOSEN = Bytes.wrap(new byte[] {1});
 
@@ -41,7 +41,7 @@ public record KeyChain(RequestNames names, String name) {
         return names.link(name, index);
     }
 
-    /** The search doubles its steps, since a caller can repeat a mistake any number of times. */
+    /** The search doubles its steps, since release 0.4 left a link for each repeat of a mistake. */
     public End endIn(KeyView view) {
         int passed = -1;
         for (int step = 1; ; ) {

@@ -23,11 +23,6 @@ public record RequestNames(PaymentSecret secret) {
                 .toList();
     }
 
-    /** The fingerprint of the note that a request was sent again after it had been called a mistake. */
-    public Fingerprint reopening(Fingerprint request) {
-        return secret.fingerprint("reopened request", request);
-    }
-
     /** Names a guard of a bulk's opening, which tells of the routes that the bulk takes. */
     PaymentKey route(PaymentKey bulk, String route) {
         return secret.key("bulk's route", out -> out.put(bulk).text(route));
