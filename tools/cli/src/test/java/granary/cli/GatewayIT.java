@@ -320,11 +320,11 @@ class GatewayIT extends GatewayFixture {
     @Test
     void eachTransferInBulkHasItsOwnOutcomeAndProof() {
         JsonNode answer = gateway.signed(
-                        BULK + "?proofs=true", bulk(300, index -> transfer(70, index == 7 ? 70 : 71, "2")))
+                        BULK + "?proofs=true", bulk(300, index -> transfer(70, 71, index == 7 ? "2000000" : "2")))
                 .ok();
 
         assertThat(answer.get("settled").intValue()).isEqualTo(299);
-        assertThat(answer.at("/results/7/outcome").stringValue()).isEqualTo("refused:same-account");
+        assertThat(answer.at("/results/7/outcome").stringValue()).isEqualTo("refused:insufficient-funds");
         verifier.execution()
                 .receipt(proofIn(answer.at("/results/299"), Receipt::read))
                 .orThrow();
@@ -373,7 +373,8 @@ class GatewayIT extends GatewayFixture {
     @Test
     void aLargeBulkIsSignedOnlyWithItsPayersPresentKeys() {
         // The other payers' transfers are refused, so they change no balance. They only make the bulk large.
-        String request = bulk(300, index -> index == 0 ? transfer(950, 951, "1") : transfer(100 + index, 7777, "1"));
+        String request =
+                bulk(300, index -> index == 0 ? transfer(950, 951, "1") : transfer(100 + index, 951, "999999999"));
         String alone = transfer(950, 951, "1");
         gateway.signed(BULK, request).ok();
         gateway.signed(TRANSFERS, alone).ok();

@@ -402,7 +402,8 @@ class InterbankIT extends GatewayFixture {
             payees.add(south.open(money, ""));
         }
         GatewayCaller caller = north.caller("pay --may sign");
-        String orders = bulk(5, place -> transfer(north.customer, place < 4 ? payees.get(place) : 7, "1.00"));
+        long neighbour = north.open(north.asset, "");
+        String orders = bulk(5, place -> transfer(north.customer, place < 4 ? payees.get(place) : neighbour, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
         caller.signed(TRANSFERS, transfer(north.customer, payees.getLast(), "1.00"))
@@ -415,7 +416,7 @@ class InterbankIT extends GatewayFixture {
         north.terminal.run("route add --in %d --out %d", in, out).done();
 
         assertThat(caller.signed(BULK, code, orders).join().ok().findValuesAsString("outcome"))
-                .containsExactly("settled", "settled", "settled", "refused:no-route", "refused:wrong-asset");
+                .containsExactly("settled", "settled", "settled", "refused:no-route", "settled");
     }
 
     /** B2373. The sibling opens the bulk while the replica, which has no routes, is looking for the payer's key. */

@@ -141,6 +141,43 @@ class UnpaidAnswersIT extends GatewayFixture {
                 .isEqualTo(3);
     }
 
+    /** B2703. */
+    @Test
+    void noTransferOfABulkIsSentIfOneCanNeverSettle() {
+        long closed = open("UNIT@0", 5);
+        close(closed);
+        long euros = issue("EUR@41", 2, 41, "1.00");
+
+        Map.of(
+                        transfer(50, 777_777, "5"), "unknown-account",
+                        transfer(777_777, 50, "5"), "unknown-account",
+                        transfer(50, 50, "5"), "bad-request",
+                        transfer(50, euros, "5"), "wrong-asset",
+                        transfer(50, closed, "5"), "account-closed",
+                        transfer(closed, 50, "5"), "account-closed")
+                .forEach((bad, code) -> assertThat(gateway.signed(
+                                        BULK, bulk(2, place -> place == 0 ? transfer(50, 51, "5") : bad))
+                                .problem(code)
+                                .get("detail")
+                                .stringValue())
+                        .startsWith("transfers[1]: "));
+        assertThat(gateway.balance(51)).isEqualTo("1000000");
+    }
+
+    @Test
+    void aBulkThatHasBegunIsFinishedThoughAPayeeHasBeenClosedSince() {
+        long payee = open("UNIT@0", 4);
+        String orders = bulk(2, place -> transfer(52, place == 0 ? 53 : payee, "5"));
+        openWithoutPaying(gateway, "closing", orders);
+        close(payee);
+
+        for (int tries = 0; tries < 2; tries++) {
+            assertThat(gateway.signed(BULK, "closing", orders).join().ok().findValuesAsString("outcome"))
+                    .containsExactly("settled", "refused:account-closed");
+        }
+        assertThat(gateway.balance(53)).isEqualTo("1000005");
+    }
+
     /** B2033. To a gateway with a slow clock, the id of a request that has paid looks as this one does. */
     @Test
     void aKeyIsLookedUpBeforeAnyClockJudgesItsRequest() {
@@ -176,6 +213,11 @@ class UnpaidAnswersIT extends GatewayFixture {
                     .allMatch(use -> use.transaction().id().equals(id)
                             || use.height() < opened.get("height").longValue());
         }
+    }
+
+    private void close(long account) {
+        gateway.operate("{'type': 'set-status', 'account': %d, 'status': 'closed'}".formatted(account))
+                .ok();
     }
 
     private Claimant claimant() {

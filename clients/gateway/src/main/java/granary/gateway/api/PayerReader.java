@@ -13,7 +13,6 @@ import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.runtime.DirectorySource;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -59,21 +58,22 @@ final class PayerReader {
         this.scales = scales;
     }
 
-    /** Throws unless every payer exists. */
-    Map<Long, Payer> of(List<Long> numbers, ApiCall call) {
-        Map<Long, Account> present = read(numbers, call);
-        var payers = new HashMap<Long, Payer>();
-        for (long number : numbers) {
-            Account account = present.get(number);
-            if (account == null) {
-                throw Problem.UNKNOWN_ACCOUNT.because("there is no account " + number);
-            }
-            payers.computeIfAbsent(number, _ -> payer(account, call));
+    /** Throws unless the payer is among the accounts that were read. */
+    Payer payer(long number, Map<Long, Account> present, ApiCall call) {
+        Account account = present.get(number);
+        if (account == null) {
+            throw Problem.UNKNOWN_ACCOUNT.because("there is no account " + number);
         }
-        return payers;
+        return new Payer(
+                account.asset(),
+                scales.scaleOf(account.asset(), call.timeLeft()),
+                wallet.signersFor(account),
+                account.keys().threshold(),
+                account.balance());
     }
 
-    private Map<Long, Account> read(List<Long> numbers, ApiCall call) {
+    /** Leaves out the accounts that do not exist. */
+    Map<Long, Account> read(List<Long> numbers, ApiCall call) {
         try {
             return batchers.computeIfAbsent(
                             new Sharers(call.callerName(), numbers.size() > 1), _ -> new Batcher<>(this::readAll))
@@ -99,14 +99,5 @@ final class PayerReader {
         // A mistake that these accounts show is judged against the key log at this floor.
         client.raiseFloor(reader.seen());
         return found;
-    }
-
-    private Payer payer(Account account, ApiCall call) {
-        return new Payer(
-                account.asset(),
-                scales.scaleOf(account.asset(), call.timeLeft()),
-                wallet.signersFor(account),
-                account.keys().threshold(),
-                account.balance());
     }
 }

@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.client.interbank.PaymentRouter;
 import granary.client.trade.Amounts;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
@@ -7,6 +8,8 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.RequestFields;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.register.Account;
+import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
@@ -14,6 +17,8 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /** A transfer as a caller requested it. The amount is still text, because its scale depends on the payer's asset. */
@@ -31,7 +36,34 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                 TransactionLabels.of(fields));
     }
 
-    /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
+    /**
+     * Returns the payee, and throws if the transfer cannot settle whatever the balances are. A bulk asks this before it begins,
+     * since its other transfers would be paid. A freeze, like a lack of funds, may end before the transfer runs.
+     */
+    Account requirePayable(Map<Long, Account> present, PaymentRouter router) {
+        Account payer = Objects.requireNonNull(present.get(from));
+        Account payee = present.get(to);
+        if (from == to) {
+            throw Problem.BAD_REQUEST.because("an account cannot pay itself");
+        } else if (payee == null) {
+            throw Problem.UNKNOWN_ACCOUNT.because("there is no account " + to);
+        }
+        for (Account account : List.of(payer, payee)) {
+            if (account.status() == AccountStatus.CLOSED) {
+                throw Problem.ACCOUNT_CLOSED.because("account %d is closed".formatted(account.number()));
+            }
+        }
+        // The token may have no right to learn what the payee holds.
+        if (!payee.asset().equals(payer.asset())
+                && router.between(payer.asset(), payee.asset()).isEmpty()) {
+            throw Problem.WRONG_ASSET.because(
+                    "account %d does not hold %s, and this gateway has no route to it. See: granary route --help"
+                            .formatted(to, payer.asset()));
+        }
+        return payee;
+    }
+
+    /** Builds the transaction's body. The payee is not checked here: the ledger does that, and gives a receipt. */
     TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending, TransactionId otherwise) {
         if (payer.signers().size() < payer.threshold()) {
             throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"

@@ -12,6 +12,7 @@ import granary.gateway.http.Problem;
 import granary.gateway.http.ProblemException;
 import granary.gateway.http.RequestFields;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
@@ -97,14 +98,29 @@ final class TransfersRequest implements PaymentRequest {
     @Override
     public SortedMap<Integer, Transaction> sign(SortedMap<Integer, Stamp> stamps, Optional<Begun> begun) {
         List<TransferOrder> open = stamps.keySet().stream().map(orders::get).toList();
-        Map<Long, PayerReader.Payer> known =
-                means.payers().of(open.stream().map(TransferOrder::from).toList(), call);
+        boolean opensBulk = bulk && begun.isEmpty();
+        Map<Long, Account> present = means.payers()
+                .read(
+                        open.stream()
+                                .flatMap(order ->
+                                        opensBulk ? Stream.of(order.from(), order.to()) : Stream.of(order.from()))
+                                .toList(),
+                        call);
+        var known = new HashMap<Long, PayerReader.Payer>();
+        for (int place : stamps.keySet()) {
+            orSetAside(
+                    List.of(place),
+                    Optional.empty(),
+                    () -> known.computeIfAbsent(
+                            orders.get(place).from(), number -> means.payers().payer(number, present, call)));
+        }
         PaymentRouter router = means.router(call);
         mayLackRoutes = begun.filter(rest -> rest.tookRoutes() && !rest.tookAllOf(() -> routesOfAll(router)))
                 .isPresent();
         Map<Long, AssetId> payeeAssets = means.scales()
                 .assetsOf(
                         open.stream()
+                                .filter(_ -> !opensBulk)
                                 .filter(order -> mayLackRoutes
                                         || router.hasRoutesFrom(
                                                 payer(known, order.from()).asset()))
@@ -119,7 +135,9 @@ final class TransfersRequest implements PaymentRequest {
             PayerReader.Payer payer = payer(known, order.from());
             TransactionBody direct =
                     order.body(payer, means.genesis(), spending, stamp.id()).withClaim(stamp.claim());
-            AssetId wanted = payeeAssets.getOrDefault(order.to(), payer.asset());
+            AssetId wanted = opensBulk
+                    ? order.requirePayable(present, router).asset()
+                    : payeeAssets.getOrDefault(order.to(), payer.asset());
             router.between(payer.asset(), wanted).ifPresent(taken -> routed.put(place, taken));
             Optional<Route> route = router.find(Route.paymentIn(direct), payer.asset(), wanted);
             if (route.isEmpty() && mayLackRoutes && begun.orElseThrow().tookRoute(payer.asset(), wanted)) {

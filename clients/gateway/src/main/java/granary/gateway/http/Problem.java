@@ -25,6 +25,7 @@ public enum Problem {
     UNKNOWN_ASSET(422, RetryAdvice.CORRECTED, "The request names an asset that does not exist"),
     UNKNOWN_HOLD(422, RetryAdvice.CORRECTED, "The request names a hold that is not on file"),
     WRONG_ASSET(422, RetryAdvice.CORRECTED, "An account holds another asset than the one named"),
+    ACCOUNT_CLOSED(422, RetryAdvice.CORRECTED, "A bulk names an account that is closed"),
     NO_ROUTE(422, RetryAdvice.CORRECTED, "No route can carry the payment into the payee's bank now"),
     MISSING_SIGNER(422, RetryAdvice.CORRECTED, "The gateway does not hold a key that must sign"),
     NOT_A_SIGNER(422, RetryAdvice.CORRECTED, "The draft has no use for that key"),
