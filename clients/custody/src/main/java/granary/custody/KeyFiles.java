@@ -188,7 +188,7 @@ public final class KeyFiles {
         } catch (FileAlreadyExistsException _) {
             throw existsAlready(file);
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 }

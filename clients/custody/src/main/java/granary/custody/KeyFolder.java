@@ -50,7 +50,7 @@ public final class KeyFolder {
             Folders.sync(folder.toAbsolutePath().resolveSibling("."));
             return file;
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 

@@ -44,6 +44,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,6 +78,7 @@ public final class GranaryClient implements AutoCloseable {
     /** What the machine thought of the wall clock when a call last failed, or at any read since. */
     private final AtomicReference<@Nullable String> clockDoubt;
 
+    private final List<Consumer<Transaction>> submissionListeners;
     private final boolean readsPresent;
 
     private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest, ShownFloor floor) {
@@ -87,6 +89,7 @@ public final class GranaryClient implements AutoCloseable {
         endings = ConcurrentHashMap.newKeySet();
         log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
         clockDoubt = new AtomicReference<>();
+        submissionListeners = new CopyOnWriteArrayList<>();
         readsPresent = true;
     }
 
@@ -98,6 +101,7 @@ public final class GranaryClient implements AutoCloseable {
         endings = viewed.endings;
         log = viewed.log;
         clockDoubt = viewed.clockDoubt;
+        submissionListeners = viewed.submissionListeners;
         readsPresent = false;
     }
 
@@ -167,11 +171,17 @@ public final class GranaryClient implements AutoCloseable {
      * mostly on the client's own thread, so it must neither block nor throw.
      */
     public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
+        submissionListeners.forEach(each -> each.accept(transaction));
         answered(
                 transaction.key(),
                 timeout,
                 listener,
                 (machine, millis, answer) -> machine.submit(transaction, millis, answer));
+    }
+
+    /** Shows this listener each transaction before it is submitted. */
+    public void beforeSubmitting(Consumer<Transaction> listener) {
+        submissionListeners.add(listener);
     }
 
     /**

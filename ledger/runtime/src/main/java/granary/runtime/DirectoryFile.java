@@ -64,7 +64,7 @@ public final class DirectoryFile {
             }
             AtomicFile.publish(file, directory.encode());
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 }

@@ -1,6 +1,7 @@
 package granary.cli;
 
 import granary.cli.ending.ExitRule;
+import granary.cli.ending.ThisTry;
 import granary.cli.operate.AmendCommand;
 import granary.cli.operate.CeremonyCommand;
 import granary.cli.operate.CharterCommand;
@@ -143,7 +144,12 @@ public final class Granary extends BaseCommand {
     }
 
     private static CommandLine with(List<Class<?>> subcommands) {
-        var commands = new CommandLine(new Granary());
+        CommandLine commands = new CommandLine(new Granary()) {
+            @Override
+            public int execute(String... args) {
+                return ThisTry.run(() -> super.execute(args));
+            }
+        };
         commands.getCommandSpec().version(Release.VERSION);
         subcommands.forEach(commands::addSubcommand);
         return commands;

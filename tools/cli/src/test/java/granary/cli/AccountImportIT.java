@@ -86,7 +86,7 @@ class AccountImportIT extends GatewayFixture {
                         "2 bad rows", "line 3: account " + number(3) + " exists", "line 4: this folder cannot issue");
 
         write(rows(NetworkPlan.SPARE.accounts() + 1, serial -> serial + ",USD,1,,"));
-        bank.run(IMPORT).wasStoppedInDoubt("that genesis allows it");
+        bank.run(IMPORT).wasStoppedInDoubt("has room for only");
 
         write(List.of("100,USD,1,,"));
         assertThat(bank.run(IMPORT + " --check").done().get("imported").asInt()).isZero();

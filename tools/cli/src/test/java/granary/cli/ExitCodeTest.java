@@ -1,11 +1,13 @@
 package granary.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.UserFiles;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.transaction.TransactionId;
+import granary.runtime.SetupException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -25,6 +27,8 @@ import tools.jackson.databind.JsonNode;
 /** How a command ends that never gets as far as the ledger. Neither 1 nor 2 may be said of what may have been paid. */
 class ExitCodeTest {
     private static final String TRANSFER = "transfer --from 1 --to 2 --amount 3";
+    private static final String UNSENT = "this try sent nothing";
+    private static final String EARLIER = "earlier try";
 
     @TempDir
     Path dir;
@@ -35,7 +39,7 @@ class ExitCodeTest {
         TransactionId id = TransactionId.at(System.currentTimeMillis(), new SecureRandom());
 
         Stream.of("pay ~/a.csv", "pay ~/a.xml", "account import ~/a.csv", TRANSFER + " --id " + id)
-                .forEach(line -> unmounted.run(line).wasStoppedInDoubt("may have sent"));
+                .forEach(line -> unmounted.run(line).wasStoppedInDoubt(UNSENT, EARLIER));
         unmounted.run(TRANSFER).wasBadInput("no ledger");
         unmounted.run(TRANSFER + " --draft ~/draft.json").wasBadInput("no ledger");
     }
@@ -43,7 +47,25 @@ class ExitCodeTest {
     @Test
     void aMistypedLineIsInDoubtSinceAnyFolderMayHavePaidItsFile() {
         Stream.of("pay ~/gone.csv --run march", "pay ~/gone.csv", "pay ~/gone.xml", "account import ~/gone.csv")
-                .forEach(line -> new Terminal(dir).run(line + " --tiemout 9").wasStoppedInDoubt("may have sent"));
+                .forEach(line -> new Terminal(dir).run(line + " --tiemout 9").wasStoppedInDoubt(UNSENT, EARLIER));
+    }
+
+    /** B2711. */
+    @ParameterizedTest
+    @ValueSource(strings = {TRANSFER, TRANSFER + " --tiemout 9", "pay a.csv --check", "payment status --run march"})
+    void aTryThatCanRepeatNoOtherSpeaksOnlyOfItself(String line) {
+        Terminal.Ended ended = new Terminal(dir).run(line);
+
+        assertThat(ended.err()).contains(UNSENT).doesNotContain(EARLIER);
+        assertThat(ended.out()).contains("\"sent\":false");
+    }
+
+    @Test
+    void aFullDiskIsNoBadInput() {
+        assertThatThrownBy(() -> UserFiles.writeOrFail(Path.of("/dev/full"), "a statement"))
+                .isInstanceOf(SetupException.Unwritten.class);
+        assertThatThrownBy(() -> UserFiles.writeOrFail(dir.resolve("no/such"), "a statement"))
+                .isExactlyInstanceOf(SetupException.class);
     }
 
     @ParameterizedTest
@@ -163,7 +185,7 @@ class ExitCodeTest {
     void aJvmThatCannotStartIsNoRefusal(String line) throws IOException, InterruptedException {
         assertThat(launch(System.getProperty("java.class.path"), "-Xmx1k", line))
                 .isEqualTo(ExitCode.UNKNOWN);
-        assertThat(dir.resolve("printed")).content().contains("heap");
+        assertThat(dir.resolve("printed")).content().contains("heap", UNSENT);
     }
 
     @Test

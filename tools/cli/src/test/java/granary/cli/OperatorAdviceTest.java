@@ -38,7 +38,7 @@ class OperatorAdviceTest {
                 .resolve("f".repeat(LONGEST_FOLDER - 1 - deep.toString().length()));
         Files.move(member.dir(), withNoRoom);
 
-        new Terminal(withNoRoom).offline("charter rekey --finish").wasBadInput("cannot write");
+        new Terminal(withNoRoom).offline("charter rekey --finish").wasStoppedInDoubt("cannot write");
 
         Files.move(withNoRoom, member.dir());
         assertThat(next).exists();

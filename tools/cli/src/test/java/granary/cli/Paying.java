@@ -198,6 +198,7 @@ abstract class Paying {
 
         Terminal.Ended first = granary.runWithoutAFloor("pay ~/floor.csv --report ~/floor-report.csv");
         Terminal.Ended second = granary.runWithoutAFloor("pay ~/floor.csv");
+        granary.runWithoutAFloor("balance 1").wasStoppedInDoubt("cannot remember");
 
         assertThat(first.done().get("settled").asInt()).isEqualTo(1);
         assertThat(first.err()).contains("cannot remember height");

@@ -40,7 +40,7 @@ record Terminal(Path dir) {
             assertThat(json(ExitCode.UNKNOWN).get("outcome").asString()).isEqualTo("refused:" + reason);
         }
 
-        /** The command stopped for this reason, but did not say that nothing was sent. */
+        /** The command stopped for this reason, but did not say that no try has sent anything. */
         void wasStoppedInDoubt(String... words) {
             assertThat(exitCode).as(out + err).isEqualTo(ExitCode.UNKNOWN);
             assertThat(err)

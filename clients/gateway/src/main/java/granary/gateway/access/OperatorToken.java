@@ -41,7 +41,7 @@ public final class OperatorToken {
         try {
             AtomicFile.write(file, HexFormat.of().formatHex(KeyFile.newSecret()) + "\n");
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
         adopt();
     }

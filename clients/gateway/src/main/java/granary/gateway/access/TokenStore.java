@@ -168,7 +168,7 @@ public record TokenStore(Path folder) {
         } catch (FileAlreadyExistsException e) {
             throw new SetupException("a token has had the name '" + token.name() + "' already. Choose another", e);
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 

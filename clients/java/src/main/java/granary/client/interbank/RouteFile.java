@@ -57,7 +57,7 @@ public final class RouteFile {
                 write(path, after);
                 return after;
             } catch (IOException e) {
-                throw new SetupException("cannot write " + path + ": " + e, e);
+                throw SetupException.unwritable(path, e);
             }
         }
     }

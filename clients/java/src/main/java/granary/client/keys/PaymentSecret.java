@@ -110,7 +110,7 @@ public final class PaymentSecret {
                             .map(purpose -> byPurpose.apply(purpose) + "\n")
                             .collect(Collectors.joining()));
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 

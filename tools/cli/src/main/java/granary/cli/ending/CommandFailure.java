@@ -35,6 +35,7 @@ record CommandFailure(String error, Kind kind, ObjectNode details) {
         String error = String.valueOf(problem.getMessage());
         return Optional.ofNullable(
                 switch (problem) {
+                    case SetupException.Unwritten _ -> new CommandFailure(error, Kind.OBSTACLE);
                     case SetupException _, MalformedException _ -> new CommandFailure(error, Kind.MISTAKE);
                     case ReleaseTooOldException _ -> because("release-too-old", error, Kind.MISTAKE);
                     case SignerUnavailableException _ -> because("signer-unavailable", error, Kind.UNANSWERED);

@@ -6,7 +6,7 @@ import granary.backoffice.runs.RunTally;
 import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
 
-/** How a {@link RepeatableCommand} ends. No ending says that nothing was sent, and none says "refused" without the ledger's answer. */
+/** How a {@link RepeatableCommand} ends. No ending says that no try was sent, and none says "refused" without the ledger's answer. */
 public final class Ending {
     public static final Ending DONE = new Ending(ExitCode.DONE);
     public static final Ending UNKNOWN = new Ending(ExitCode.UNKNOWN);

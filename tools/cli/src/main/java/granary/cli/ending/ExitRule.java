@@ -14,8 +14,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Gives every command its exit code, however it ends. This is the only place that can say that nothing was sent. */
+/** Gives every command its exit code, however it ends. After an error it says what this try has sent. */
 public final class ExitRule {
     private ExitRule() {}
 
@@ -26,7 +27,13 @@ public final class ExitRule {
             command.getErr().println("granary: standard output could not be written, so it is incomplete.");
             return ExitCode.UNKNOWN;
         }
-        return command.getExecutionResult() instanceof Ending ending ? ending.exitCode() : exitCode;
+        if (!(command.getExecutionResult() instanceof Ending ending)) {
+            return exitCode;
+        }
+        if (ending.exitCode() == ExitCode.UNKNOWN && ThisTry.hasSentNothing()) {
+            tellWhatWasSent(command, mayBeNamed(command, List.of()), command.getErr());
+        }
+        return ending.exitCode();
     }
 
     /** Reports a foreseen error in one sentence. Any other gets a stack trace. */
@@ -40,7 +47,7 @@ public final class ExitRule {
         });
         CommonOptions.of(command.getCommandSpec()).ifPresent(common -> {
             if (common.json() && !common.hasPrinted()) {
-                common.print(failure.toJson(), "");
+                common.print(toJson(failure, isRequest(command)), "");
             } else if (problem instanceof UnfinishedException shown
                     && !shown.forPeople().isEmpty()) {
                 common.print(shown.result(), shown.forPeople());
@@ -52,7 +59,11 @@ public final class ExitRule {
             // The units of these services do not start again after this code.
             return NodeProcess.UNREADABLE_DATA;
         }
-        return exitCode(failure, mayBeNamed(command, List.of()), command.getErr());
+        boolean mayBeNamed = mayBeNamed(command, List.of());
+        if (isRequest(command)) {
+            tellWhatWasSent(command, mayBeNamed, command.getErr());
+        }
+        return exitCode(failure, mayBeNamed);
     }
 
     /** Ends a line that has a mistake, given as much of it as could be parsed with the mistakes overlooked. */
@@ -69,9 +80,6 @@ public final class ExitRule {
             UnmatchedArgumentException.printSuggestions(problem, command.getErr());
             command.getErr().println("See: ./" + command.getCommandSpec().qualifiedName() + " --help");
         }
-        if (words.contains("--json") || words.contains("--json=true")) {
-            command.getOut().append(failure.toJson() + "\n").flush();
-        }
         List<CommandLine> reached = legible.asCommandLineList();
         // A mistyped command may be any of its group, but a name needs a word of its own.
         boolean hasRoomForAName = reached.getLast().getSubcommands().isEmpty()
@@ -79,18 +87,45 @@ public final class ExitRule {
                                 .mapToInt(one -> one.getUnmatchedArguments().size())
                                 .sum()
                         > 1;
-        return exitCode(failure, hasRoomForAName && mayBeNamed(reached.getLast(), words), command.getErr());
+        boolean mayBeNamed = hasRoomForAName && mayBeNamed(reached.getLast(), words);
+        boolean mayBeRequest = mayBeNamed || isRequest(reached.getLast());
+        if (mayBeRequest) {
+            tellWhatWasSent(reached.getLast(), mayBeNamed, command.getErr());
+        }
+        if (words.contains("--json") || words.contains("--json=true")) {
+            command.getOut().append(toJson(failure, mayBeRequest) + "\n").flush();
+        }
+        return exitCode(failure, mayBeNamed);
     }
 
-    private static int exitCode(CommandFailure failure, boolean mayBeNamed, PrintWriter err) {
-        if (!mayBeNamed) {
-            return failure.kind() == Kind.MISTAKE ? ExitCode.BAD_INPUT : ExitCode.UNKNOWN;
-        }
-        if (failure.kind() != Kind.UNANSWERED) {
-            err.println("granary: this try or another may have sent some or all of it, so do not pay by"
-                    + " other means. Put right what is wrong, and run this again, with --id if it printed one.");
-        }
-        return ExitCode.UNKNOWN;
+    private static int exitCode(CommandFailure failure, boolean mayBeNamed) {
+        // A request that has no name gets one when it is sent.
+        boolean inDoubt = mayBeNamed || ThisTry.sent() == ThisTry.Sent.OPERATIONS;
+        return failure.kind() == Kind.MISTAKE && !inDoubt ? ExitCode.BAD_INPUT : ExitCode.UNKNOWN;
+    }
+
+    private static ObjectNode toJson(CommandFailure failure, boolean isRequest) {
+        return isRequest && ThisTry.hasSentNothing() ? failure.toJson().put("sent", false) : failure.toJson();
+    }
+
+    /** No folder can tell whether another has had an earlier try under the same name, but the user can. */
+    private static void tellWhatWasSent(CommandLine command, boolean mayBeNamed, PrintWriter err) {
+        boolean mayRepeat =
+                mayBeNamed && !(command.getCommand() instanceof NamedRequest request && request.neverSends());
+        String earlier = mayRepeat
+                ? " If it repeats an earlier try, that one may have taken effect: run this again, and do not pay by other means."
+                : "";
+        err.println(
+                switch (ThisTry.sent()) {
+                    case NOTHING -> "granary: this try sent nothing." + earlier;
+                    case ONLY_NOTES -> "granary: this try paid nothing." + earlier;
+                    case OPERATIONS ->
+                        "granary: this try had begun to send, so do not pay by other means. Run it again, with --id if it printed one.";
+                });
+    }
+
+    private static boolean isRequest(CommandLine command) {
+        return command.getCommand() instanceof NamedRequest;
     }
 
     private static boolean mayBeNamed(CommandLine command, List<String> misread) {

@@ -1,5 +1,6 @@
 package granary.cli.folder;
 
+import granary.cli.ending.ThisTry;
 import granary.cli.terminal.CommandDeadline;
 import granary.client.GranaryClient;
 import granary.client.SeenHeight;
@@ -57,6 +58,7 @@ public final class ClientSession implements AutoCloseable {
     private final RememberedFloor floor;
     private final ClientRuntime runtime;
     private final Map<KeyLog, PaymentKeys> keyLogs = new EnumMap<>(KeyLog.class);
+    private final Consumer<Transaction> recorder = ThisTry.recorder();
     private SeenHeight remembered;
     private boolean warned;
 
@@ -338,6 +340,7 @@ public final class ClientSession implements AutoCloseable {
     private GranaryClient connect(Predicate<NodeId> dialed) {
         var client = GranaryClient.connect(runtime, newestSource(), member, ledger.clientKey(member), dialed);
         client.raiseFloor(latestSeen());
+        client.beforeSubmitting(recorder);
         return client;
     }
 }

@@ -45,7 +45,8 @@ public record RememberedFloor(Path dir, long knownEpoch) {
                     }
                 }
             } catch (IOException e) {
-                throw new SetupException("cannot remember height " + next.height() + " in " + dir + ": " + e, e);
+                throw new SetupException.Unwritten(
+                        "cannot remember height " + next.height() + " in " + dir + ": " + e, e);
             }
         }
     }

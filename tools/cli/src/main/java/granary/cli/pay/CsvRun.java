@@ -4,6 +4,7 @@ import granary.backoffice.runs.FileRun;
 import granary.backoffice.runs.Payment;
 import granary.backoffice.runs.PaymentRuns;
 import granary.backoffice.runs.RowOutcome;
+import granary.backoffice.runs.RunStatus;
 import granary.backoffice.runs.RunStoppedException;
 import granary.backoffice.runs.RunTally;
 import granary.cli.ending.Ending;
@@ -57,7 +58,10 @@ final class CsvRun {
                 session.client(), timeout, ledger.wallet().with(new KeyNames(common).signers(options.keys)));
         if (!problems.isEmpty()) {
             validator.validateAccounts(rows, problems);
-            throw refusal(problems, options.runName == null ? "" : NOT_REPLACED);
+            boolean mayBeEdit = options.replaces != null
+                    || name.filter(run -> runs.status(run).state() != RunStatus.State.UNUSED)
+                            .isPresent();
+            throw refusal(problems, mayBeEdit ? NOT_REPLACED : "");
         }
         OptionalInt replaces = options.replaces == null ? OptionalInt.empty() : OptionalInt.of(options.replaces);
         try {
@@ -98,7 +102,10 @@ final class CsvRun {
 
     /** Says whether a file that failed its check has taken effect as an edit. */
     private String standing(FileRun.Look look) {
-        if (options.runName == null) {
+        boolean isFirstFile = look.version() == 0
+                && options.replaces == null
+                && look.tally().strays().isEmpty();
+        if (options.runName == null || isFirstFile) {
             return "";
         }
         if (look.leavesOtherRowsPayable()) {
@@ -161,7 +168,7 @@ final class CsvRun {
     private UnfinishedException refusal(FileProblems problems, String standing) {
         List<FileProblems.Problem> all = problems.byLine();
         all.forEach(problem -> common.progress(options.file + ": " + problem));
-        String error = "%,d problem%s, so nothing more was signed".formatted(all.size(), all.size() == 1 ? "" : "s");
+        String error = "the file has %,d problem%s".formatted(all.size(), all.size() == 1 ? "" : "s");
         return new UnfinishedException(error + standing, Map.of("problems", all), "");
     }
 

@@ -80,6 +80,11 @@ public final class PayCommand extends BaseCommand implements RepeatableCommand {
     TimeoutOption timeout;
 
     @Override
+    public boolean neverSends() {
+        return onlyCheck;
+    }
+
+    @Override
     public Ending call() throws IOException {
         if (replaces != null && runName == null) {
             throw new SetupException("--replaces needs --run, with the name of the run whose file was edited");

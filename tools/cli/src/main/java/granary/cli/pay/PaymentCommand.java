@@ -67,6 +67,11 @@ public final class PaymentCommand extends BaseCommand {
         TimeoutOption timeout;
 
         @Override
+        public boolean neverSends() {
+            return true;
+        }
+
+        @Override
         public Integer call() {
             return ask(common, choice, timeout, PaymentSubject::status);
         }

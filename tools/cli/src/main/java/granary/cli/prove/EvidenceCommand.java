@@ -159,7 +159,7 @@ public final class EvidenceCommand extends BaseCommand implements Callable<Integ
             AtomicFile.write(target, file.toJson(epoch));
             return target;
         } catch (IOException e) {
-            throw new SetupException("cannot write " + target + ": " + e, e);
+            throw SetupException.unwritable(target, e);
         }
     }
 

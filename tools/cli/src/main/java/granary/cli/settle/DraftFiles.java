@@ -34,7 +34,7 @@ final class DraftFiles {
         } catch (FileAlreadyExistsException e) {
             throw new SetupException(file + " exists already. Name another file, or remove it", e);
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 
@@ -73,7 +73,7 @@ final class DraftFiles {
                 return changed;
             });
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 

@@ -78,6 +78,11 @@ final class ImportCommand extends BaseCommand implements RepeatableCommand {
     TimeoutOption timeout;
 
     @Override
+    public boolean neverSends() {
+        return onlyCheck;
+    }
+
+    @Override
     public Ending call() {
         try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                 var session = new ClientSession(ledger, member.orSelf(ledger))) {

@@ -84,18 +84,15 @@ final class OperationSubmitter implements OptionalName {
     @Mixin
     private TimeoutOption timeout;
 
-    private boolean hasSent;
-
     static ObjectNode operation(String type) {
         return JsonNodeFactory.instance.objectNode().put("type", type);
     }
 
     @Override
     public boolean mayBeNamed(List<String> misread) {
-        return hasSent
-                || Stream.concat(Stream.ofNullable(givenId), misread.stream())
-                        .anyMatch(word -> LIKE_AN_ID.matcher(word).find()
-                                && !OTHER_UUID.matcher(word).matches());
+        return Stream.concat(Stream.ofNullable(givenId), misread.stream())
+                .anyMatch(word -> LIKE_AN_ID.matcher(word).find()
+                        && !OTHER_UUID.matcher(word).matches());
     }
 
     /** Submits or drafts an operation, which is given in the form that {@link OperationJson} reads. */
@@ -133,7 +130,6 @@ final class OperationSubmitter implements OptionalName {
             var sent = new SentOrders(ledger.dir());
             SignedOrder order = sent.keptOr(id, request(), () -> make.apply(context));
             session.prepareToSend(order.transaction());
-            hasSent = true;
             var rivals = new RivalCheck(session, deadline);
             return delivery.send(
                     order,

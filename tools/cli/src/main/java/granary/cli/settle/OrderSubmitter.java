@@ -2,6 +2,7 @@ package granary.cli.settle;
 
 import granary.cli.ending.Ending;
 import granary.cli.ending.ResultFile;
+import granary.cli.ending.ThisTry;
 import granary.cli.ending.UnfinishedException;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
@@ -72,10 +73,11 @@ record OrderSubmitter(
         return Ending.of(answer);
     }
 
-    /** Reports an unknown outcome. This try sent nothing, but an earlier one with the same id may have. */
+    /** Reports an unknown outcome, since an earlier try with the same id may have been sent. */
     Ending unanswered(TransactionId id) {
+        ObjectNode json = fields(id, "unknown");
         common.print(
-                fields(id, "unknown"),
+                ThisTry.hasSentNothing() ? json.put("sent", false) : json,
                 "unknown: the ledger did not answer in time. To go on, %s%n%s"
                         .formatted(retry, ClientSession.advice(ledger)));
         return Ending.UNKNOWN;

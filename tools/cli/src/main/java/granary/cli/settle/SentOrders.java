@@ -99,7 +99,7 @@ record SentOrders(Path dir) {
         } catch (FileAlreadyExistsException _) {
             // Another try was first, and its order stands.
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 

@@ -122,8 +122,8 @@ public final class ImportFile {
         int limit = proofBundle.epoch().capacity().limitsOf(member).accounts();
         if (rows.size() > limit - book.accounts()) {
             throw new SetupException(
-                    "%s has %,d new accounts, but the member has %,d of the %,d that genesis allows it, so nothing was done"
-                            .formatted(file, rows.size(), book.accounts(), limit));
+                    "%s has %,d new accounts, but the member has room for only %,d more: its limit is %,d"
+                            .formatted(file, rows.size(), Math.max(0, limit - book.accounts()), limit));
         }
         return rows;
     }

@@ -77,7 +77,7 @@ public final class PublicFiles {
         try {
             AtomicFile.publish(AtomicFile.targetOf(file), contents);
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 

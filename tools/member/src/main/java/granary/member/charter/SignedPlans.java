@@ -49,7 +49,7 @@ public record SignedPlans(Path keyFile, PublicKey key, Path genesisFile) {
         } catch (FileAlreadyExistsException _) {
             return PublicFiles.readJson(note, "note of a signed plan", Document.class, signed::equals);
         } catch (IOException e) {
-            throw new SetupException("cannot write " + note + ": " + e, e);
+            throw SetupException.unwritable(note, e);
         }
     }
 }

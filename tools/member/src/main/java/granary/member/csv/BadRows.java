@@ -30,8 +30,7 @@ public final class BadRows implements RowErrors {
     public void refuseIfAny() {
         int count = lines.cardinality();
         if (count > 0) {
-            var words = new StringBuilder(
-                    "%s has %,d bad row%s, so nothing was done:".formatted(file, count, count == 1 ? "" : "s"));
+            var words = new StringBuilder("%s has %,d bad row%s:".formatted(file, count, count == 1 ? "" : "s"));
             earliest.forEach((line, problem) -> words.append("%n  line %d: %s".formatted(line, problem)));
             if (count > earliest.size()) {
                 words.append("%n  and %,d more".formatted(count - earliest.size()));

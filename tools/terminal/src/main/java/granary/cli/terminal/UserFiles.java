@@ -40,7 +40,7 @@ public final class UserFiles {
                 AtomicFile.replace(file, text);
             }
         } catch (IOException e) {
-            throw new SetupException("cannot write " + file + ": " + e, e);
+            throw SetupException.unwritable(file, e);
         }
     }
 
