@@ -75,3 +75,11 @@ So a large file is slower, by 19 to 95% in these pairs. How much of that is the 
 For 90 s, three processes at a time paid three forms of one file of 120,000 rows under one name, and were killed at random. Meanwhile a node of each layer was killed, and the cache was
 deleted three times. Of 21 tries, five were killed and seven were stopped by another's edit. Each payer's balance came out exact, and of the row that differed, one form was paid.
 A ledger of 9fc37213 was upgraded with a stale journal that lacked three runs and part of a fourth. None of its files paid again, with or without a name.
+
+## A count and a control total
+
+A CSV file that was cut in its last amount paid less, and one that was cut between rows paid fewer ([B2392](bugs/B2392-a-cut-number-was-paid.md) had mended only `ibans.csv`).
+`pay` and `account import` now take `--count` and `--total`, which mean what `NbOfTxs` and `CtrlSum` do. They are compared before an edit takes effect, so a cut file cannot replace a run's version either.
+A cut in a last account number or key changes neither, so with either option such a file must have its line end.
+
+A last row in the file with the totals was rejected, since a cut removes it, and spreadsheets cannot be told to write one. Requiring the options was rejected because it would stop every scheduler, and a person would only copy the numbers from the error.

@@ -89,7 +89,12 @@ class AccountImportIT extends GatewayFixture {
         bank.run(IMPORT).wasStoppedInDoubt("has room for only");
 
         write(List.of("100,USD,1,,"));
-        assertThat(bank.run(IMPORT + " --check").done().get("imported").asInt()).isZero();
+        bank.run(IMPORT + " --count 2 --total 1.50").wasStoppedInDoubt("1 row, but --count is 2", "add up to 1, but");
+        assertThat(bank.run(IMPORT + " --check --count 1 --total 1.00")
+                        .done()
+                        .get("imported")
+                        .asInt())
+                .isZero();
         bank.run("account freeze %d", issuer).done();
         bank.run(IMPORT).wasStoppedInDoubt("line 2", "is frozen");
 

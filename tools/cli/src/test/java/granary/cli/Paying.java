@@ -54,6 +54,24 @@ abstract class Paying {
     }
 
     @Test
+    void aFileThatWasCutPaysNothingAgainstItsTotals() throws IOException {
+        String whole = "asset,from,to,amount\nUNIT@0,870,871,20\nUNIT@0,870,872,1500\n";
+        Path file = granary.dir().resolve("cut.csv");
+        String pay = "pay ~/cut.csv --run cut --count 2 --total 1520";
+
+        Files.writeString(file, whole.substring(0, whole.indexOf("00\n")));
+        granary.run(pay).wasStoppedInDoubt("add up to 35, but --total is 1520", "sent nothing");
+        Files.writeString(file, whole.substring(0, whole.lastIndexOf("UNIT")));
+        granary.run(pay).wasStoppedInDoubt("1 row, but --count is 2");
+        Files.writeString(file, "asset,amount,from,to\nUNIT@0,20,870,871\nUNIT@0,1500,870,87");
+        granary.run(pay).wasStoppedInDoubt("no line end");
+        Files.writeString(file, whole);
+        granary.run(pay).done();
+
+        assertThat(gains(870, 871, 872)).containsExactly(-1520L, 20L, 1500L);
+    }
+
+    @Test
     void anEditedFilePaysOnlyItsNewRowsAndMayNotChangeOneThatWasPaid() throws IOException {
         write("edited.csv", List.of("120,121,10", "120,122,20"));
         String run = granary.run("pay ~/edited.csv").done().get("run").asString();

@@ -51,7 +51,7 @@ final class CsvRun {
         var runs = new PaymentRuns(session.paymentKeys(KeyLog.RUNS, timeout, common::progress), timeout);
         runs.catchUp();
         var problems = new FileProblems();
-        List<PaymentRow> rows = PaymentCsv.read(options.file, proofBundle()::scale, problems);
+        List<PaymentRow> rows = PaymentCsv.read(options.file, options.totals, proofBundle()::scale, problems);
         List<Payment> payments = rows.stream().map(PaymentRow::payment).toList();
         options.requireWritableReport();
         var validator = new RowValidator(

@@ -5,6 +5,7 @@ import granary.cli.ending.RepeatableCommand;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
+import granary.cli.terminal.ControlTotals;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
 import granary.runtime.SetupException;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Parameters;
             "FILE is CSV. The reference is optional, and the payee sees it. Rows that are alike are separate payments:",
             "  from,to,amount,asset,reference",
             "  10030,10035,1250.00,USD@40,ticket 4471",
+            "Nothing in CSV shows that a file was cut, so give --count and --total, from the system that made it.",
             "",
             "If it is interrupted, run it again, at any time and from any of the member's folders. It knows the",
             "payments whatever the file is called. If another run has had one of its payers pay the same payee, it",
@@ -39,6 +41,9 @@ import picocli.CommandLine.Parameters;
 public final class PayCommand extends BaseCommand implements RepeatableCommand {
     @Parameters(paramLabel = "FILE", description = "The payments.")
     Path file;
+
+    @Mixin
+    ControlTotals totals;
 
     @Option(
             names = "--run",
@@ -92,6 +97,9 @@ public final class PayCommand extends BaseCommand implements RepeatableCommand {
         if (file.toString().toLowerCase(Locale.ROOT).endsWith(".xml")) {
             if (runName != null || retryRefused) {
                 throw new SetupException("a pain.001 takes neither --run nor --retry-refused: its MsgId names its run");
+            }
+            if (totals.areGiven()) {
+                throw new SetupException("a pain.001 takes neither --count nor --total: it has NbOfTxs and CtrlSum");
             }
             return new PaymentInitiationRun(this).call();
         }

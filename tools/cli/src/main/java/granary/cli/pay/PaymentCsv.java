@@ -1,6 +1,7 @@
 package granary.cli.pay;
 
 import granary.backoffice.runs.Payment;
+import granary.cli.terminal.ControlTotals;
 import granary.client.trade.Amounts;
 import granary.client.trade.TradeException;
 import granary.member.csv.CsvRow;
@@ -10,10 +11,12 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /** Parses a CSV file of payments to its end, and notes every row that is wrong. */
@@ -25,11 +28,19 @@ final class PaymentCsv {
     private PaymentCsv() {}
 
     /** Returns the rows that are sound. {@code scales} throws a {@link TradeException} for an asset that is unknown. */
-    static List<PaymentRow> read(Path file, ToIntFunction<AssetId> scales, FileProblems problems) {
+    static List<PaymentRow> read(
+            Path file, ControlTotals totals, ToIntFunction<AssetId> scales, FileProblems problems) {
         var rows = new ArrayList<PaymentRow>();
-        TABLE.read(file, problems, cells -> row(cells, scales), (_, row) -> rows.add(row));
+        Optional<String> unended = TABLE.read(file, problems, cells -> row(cells, scales), (_, row) -> rows.add(row));
         if (rows.isEmpty() && problems.isEmpty()) {
             problems.add(0, "the file has no payments");
+        }
+        if (problems.isEmpty()) {
+            BigDecimal sum = rows.stream()
+                    .map(row -> BigDecimal.valueOf(row.payment().transfer().amount(), row.scale()))
+                    .reduce(BigDecimal.ZERO, BigDecimal::add);
+            totals.mismatches(rows.size(), sum, unended.filter(List.of("from", "to")::contains))
+                    .forEach(mismatch -> problems.add(0, mismatch));
         }
         return List.copyOf(rows);
     }

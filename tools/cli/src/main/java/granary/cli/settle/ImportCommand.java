@@ -11,6 +11,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.folder.MemberOption;
 import granary.cli.folder.MemberUpgrade;
 import granary.cli.terminal.BaseCommand;
+import granary.cli.terminal.ControlTotals;
 import granary.cli.terminal.ProgressPrinter;
 import granary.cli.terminal.TimeoutOption;
 import granary.client.keys.KeyView;
@@ -24,6 +25,7 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Keyring;
+import granary.runtime.SetupException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -51,6 +53,7 @@ import picocli.CommandLine.Parameters;
             "FILE is the CSV that 'ceremony init --accounts' takes. The last two columns are optional:",
             "  serial,asset,balance,keys,threshold",
             "  5000,USD,1250.00,,",
+            "Nothing in CSV shows that a file was cut, so give --count and --total, from the system that made it.",
             "",
             "If it is interrupted, run it again, at any time and from any of the member's folders."
         })
@@ -59,6 +62,9 @@ final class ImportCommand extends BaseCommand implements RepeatableCommand {
 
     @Parameters(paramLabel = "FILE", description = "The accounts.")
     Path path;
+
+    @Mixin
+    ControlTotals totals;
 
     @Mixin
     MemberOption member;
@@ -107,6 +113,10 @@ final class ImportCommand extends BaseCommand implements RepeatableCommand {
         ProofBundle proofBundle = ProofBundle.from(ledger.genesis(), session.client(), timeout.duration());
         var file = new ImportFile(
                 path, self, number -> Keyring.of(ledger.accountKey(number).publicKey()), proofBundle);
+        List<String> mismatches = totals.mismatches(file.size(), file.total(), file.unendedColumn());
+        if (!mismatches.isEmpty()) {
+            throw new SetupException(path + ": " + String.join(". Also, ", mismatches));
+        }
 
         Wallet wallet = ledger.wallet().with(new KeyNames(common).signers(givenKeys));
         List<ImportRow> rows = file.remaining(

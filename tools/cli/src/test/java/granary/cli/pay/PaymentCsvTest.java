@@ -3,6 +3,7 @@ package granary.cli.pay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import granary.cli.terminal.ControlTotals;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -65,7 +66,7 @@ class PaymentCsvTest {
                 "from,to,amount,asset\n",
                 "")) {
             var found = new FileProblems();
-            PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), _ -> 2, found);
+            PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), new ControlTotals(), _ -> 2, found);
 
             assertThat(found.byLine()).as(text).hasSize(1);
         }
@@ -76,10 +77,11 @@ class PaymentCsvTest {
         String text = "from,to,amount,asset,reference\n1,2,1,USD@1,café au lait\n";
         Path file = Files.writeString(dir.resolve("latin1.csv"), text, StandardCharsets.ISO_8859_1);
 
-        assertThatThrownBy(() -> PaymentCsv.read(file, _ -> 2, problems)).hasMessageContaining("is not UTF-8 text");
+        assertThatThrownBy(() -> PaymentCsv.read(file, new ControlTotals(), _ -> 2, problems))
+                .hasMessageContaining("is not UTF-8 text");
     }
 
     private List<PaymentRow> read(String text) throws IOException {
-        return PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), _ -> 2, problems);
+        return PaymentCsv.read(Files.writeString(dir.resolve("file.csv"), text), new ControlTotals(), _ -> 2, problems);
     }
 }

@@ -105,7 +105,8 @@ public record FoundingHoldings(List<ListedAsset> assets, List<ListedAccount> acc
                         ListedAsset::code, asset -> asset.goods().scale()));
         var bad = new BadRows(file);
         Keyring own = Keyring.of(membersOwn);
-        List<ListedAccount.OnLine> rows = ListedAccount.read(file, _ -> own, bad);
+        List<ListedAccount.OnLine> rows =
+                ListedAccount.read(file, _ -> own, bad).lines();
         for (ListedAccount.OnLine row : rows) {
             ListedAccount account = row.account();
             Integer scale = scales.get(account.asset());

@@ -16,6 +16,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.OpenAccount;
 import granary.runtime.SetupException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -37,6 +39,8 @@ public final class ImportFile {
     private final Path file;
     private final int member;
     private final Map<Long, Line> byAccount = new LinkedHashMap<>();
+    private final BigDecimal total;
+    private final Optional<String> unendedColumn;
 
     /**
      * Reads the file, and checks all that does not change: its form, and its assets with their scales.
@@ -52,7 +56,12 @@ public final class ImportFile {
         var assets = new HashMap<String, AssetId>();
         var bad = new BadRows(file);
         LongFunction<Keyring> bySerial = serial -> ownKeys.apply(numbering.numberOf(member, serial));
-        for (ListedAccount.OnLine line : ListedAccount.read(file, bySerial, bad).reversed()) {
+        ListedAccount.Listing listing = ListedAccount.read(file, bySerial, bad);
+        unendedColumn = listing.unendedColumn();
+        total = listing.lines().stream()
+                .map(line -> new BigDecimal(line.account().balance()))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        for (ListedAccount.OnLine line : listing.lines().reversed()) {
             ListedAccount listed = line.account();
             bad.check(line.line(), () -> {
                 AssetId asset = assets.computeIfAbsent(listed.asset(), _ -> listed.assetId(member, names));
@@ -70,6 +79,16 @@ public final class ImportFile {
 
     public int size() {
         return byAccount.size();
+    }
+
+    /** Returns the sum of the balances, whatever their assets. */
+    public BigDecimal total() {
+        return total;
+    }
+
+    /** Returns the column in which the file may have been cut without a change to its count or its total. */
+    public Optional<String> unendedColumn() {
+        return unendedColumn;
     }
 
     public Stream<ImportRow> rows() {

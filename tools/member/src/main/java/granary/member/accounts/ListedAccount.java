@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
@@ -43,6 +44,9 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
     /** A listed account with its line number in the file. */
     record OnLine(long line, ListedAccount account) {}
 
+    /** The column is there if the file ends, with no line end, in a cell whose cut no total would show */
+    record Listing(List<OnLine> lines, Optional<String> unendedColumn) {}
+
     public ListedAccount {
         requireSerial(serial);
         if (!ASSET.matcher(asset).matches()) {
@@ -58,10 +62,10 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
      * Reads {@code serial,asset,balance}, and optionally {@code keys,threshold}. The result is in order of serial. A
      * row with no keys gets its serial's {@code ownKeys}.
      */
-    static List<OnLine> read(Path file, LongFunction<Keyring> ownKeys, BadRows bad) {
+    static Listing read(Path file, LongFunction<Keyring> ownKeys, BadRows bad) {
         var accounts = new TreeMap<Long, OnLine>();
         var assets = new HashMap<String, String>();
-        TABLE.read(
+        Optional<String> unended = TABLE.read(
                 file,
                 bad,
                 row -> new ListedAccount(
@@ -77,7 +81,8 @@ public record ListedAccount(long serial, String asset, Keyring keys, String bala
                         throw new MalformedException("line " + earlier.line + " has the same serial");
                     }
                 });
-        return List.copyOf(accounts.values());
+        return new Listing(
+                List.copyOf(accounts.values()), unended.filter(List.of("serial", "asset", "keys")::contains));
     }
 
     /** Returns the ledger's number for a member's account. */
