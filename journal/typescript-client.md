@@ -46,3 +46,12 @@ Changing every byte of every proof found nothing, and says less than it seems to
 else is left unchecked. So checks were removed by hand, one at a time, 19 in all. The offline tests missed seven. Six needed
 a proof that is *genuine but about something else*, such as another member's entry in a feed, or a true statement of a shorter
 period, and now have tests. The seventh, that a subtree's records lie on the way to the key, is implied by the hashes.
+
+## A store and a member are required
+
+A client with no stored handovers starts from genesis, where a gateway with retired keys can keep it. That was the default, in the Java tutorial too. The TypeScript client now needs a `store`, which has the floor's two methods and two for the handovers.
+`folderStore` reads the folders of `folderFloor`. The Java client connects only from a `DirectorySource`, and the form that stores nothing has a name that says so.
+Storing beside the genesis file unasked would have broken no program, but `Genesis.parse` has no file, and the folder may be read-only or another's.
+
+Without `member`, the client guessed the member from its first transfer, by rules that [B2380](bugs/B2380-transfer-trusted-a-former-member.md) had already mended once. The guess is gone, and `transfer` and `keyOutcome` throw before they send.
+A client that only reads, or signs for itself, has no use for a member, so the option is not required of it.

@@ -7,6 +7,7 @@ import granary.protocol.port.Machine;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientHooks;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.link.ConnectionHook;
 import granary.testbed.byzantine.ByzantineInterceptor;
 import granary.testbed.byzantine.plan.AdversaryIdentity;
@@ -28,7 +29,7 @@ void main(String[] arguments) throws IOException, InterruptedException {
         var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
         var key = network.keys().memberClient(member);
         var identity = new AdversaryIdentity(new MemberId(member), key, verifier);
-        GranaryClient.connect(runtime.with(lyingAs(identity)), verifier, member, key);
+        GranaryClient.connect(runtime.with(lyingAs(identity)), DirectorySource.unstored(verifier), member, key);
     }
     for (Path plot = Path.of("plot"); ; Thread.sleep(100)) {
         plan = Files.exists(plot) ? AdversaryPlan.parse(Files.readString(plot)) : AdversaryPlan.NONE;

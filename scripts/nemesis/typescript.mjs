@@ -4,7 +4,7 @@ import { readFile } from 'node:fs/promises';
 import { createInterface } from 'node:readline';
 
 const [bundle, genesisFile, gateway] = process.argv.slice(2);
-const { Genesis, GranaryClient, GranaryError } = await import(`data:text/javascript;base64,${await readFile(bundle, 'base64')}`);
+const { Genesis, GranaryClient, NO_STORE, GranaryError } = await import(`data:text/javascript;base64,${await readFile(bundle, 'base64')}`);
 
 const pick = (list) => list[Math.floor(Math.random() * list.length)];
 const earlier = new Map();
@@ -35,7 +35,7 @@ async function lyingFetch(url, init) {
   });
 }
 
-const client = new GranaryClient({ genesis: Genesis.parse(await readFile(genesisFile, 'utf8')), gateway, fetch: lyingFetch });
+const client = new GranaryClient({ store: NO_STORE, genesis: Genesis.parse(await readFile(genesisFile, 'utf8')), gateway, fetch: lyingFetch });
 const options = { timeoutMillis: 2000 };
 
 async function answer({ account, sequence, key }) {

@@ -1,8 +1,9 @@
 import { GranaryClient, sign } from 'granary-ledger';
-import { openDemo } from 'granary-ledger/node';
+import { folderStore, openDemo } from 'granary-ledger/node';
 
-const { genesis, gateway, accountKey } = await openDemo(process.argv[2]);
-const client = new GranaryClient({ genesis, gateway });
+const dir = process.argv[2] ?? '.granary';
+const { genesis, gateway, accountKey } = await openDemo(dir);
+const client = new GranaryClient({ genesis, gateway, store: folderStore(`${dir}/typescript`) });
 
 const transfer = { type: 'transfer', from: 1n, to: 2n, amount: 500n } as const;
 const transaction = await sign(genesis, { origin: 1n, operations: [transfer] }, accountKey(1));

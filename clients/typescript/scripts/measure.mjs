@@ -1,6 +1,6 @@
 // The part of scripts/measure-payers that times the built package. It prints a line of JSON for each run.
 import { readFile } from 'node:fs/promises';
-import { GranaryClient, sign } from '../dist/index.js';
+import { GranaryClient, NO_STORE, sign } from '../dist/index.js';
 import { openDemo } from '../dist/node.js';
 
 const ACCOUNTS = 1000;
@@ -8,7 +8,12 @@ const CALLERS = 768;
 
 const [folder, seconds] = process.argv.slice(2);
 const { genesis, gateway, accountKey } = await openDemo(folder);
-const client = new GranaryClient({ genesis, gateway, token: await readFile(`${folder}/gateway/token`, 'utf8') });
+const client = new GranaryClient({
+  store: NO_STORE,
+  genesis,
+  gateway,
+  token: await readFile(`${folder}/gateway/token`, 'utf8'),
+});
 const keys = Array.from({ length: ACCOUNTS }, (_, number) => accountKey(number));
 
 async function measure(name, pay) {

@@ -20,9 +20,9 @@ export { type ReceiptFile, verifyReceiptFile, writeReceiptFile } from './files/r
 export { type StatementFile, verifyStatementFile, writeStatementFile } from './files/statement-file.ts';
 export type { Answer } from './gateway/answer.ts';
 export { type CallOptions, type ClientOptions, GranaryClient } from './gateway/client.ts';
-export type { FloorStore } from './gateway/floor.ts';
 export type { KeyedAnswer, TransferOrder } from './gateway/keyed-transfer.ts';
 export type { Period } from './gateway/statement-reply.ts';
+export { type ClientStore, NO_STORE } from './gateway/store.ts';
 export { type AssetId, formatAmount, type Goods, parseAmount } from './ledger/asset.ts';
 export type { Claim } from './ledger/claim.ts';
 export type { Entry } from './ledger/entry.ts';

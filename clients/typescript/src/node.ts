@@ -1,5 +1,6 @@
 /** What needs a file system, and so is not in the browser's bundle. */
-import { mkdir, open, readdir, readFile, rm, stat } from 'node:fs/promises';
+import { randomUUID } from 'node:crypto';
+import { mkdir, open, readdir, readFile, rename, rm, stat, writeFile } from 'node:fs/promises';
 import { dirname, join } from 'node:path';
 import { sha256 } from '@noble/hashes/sha2.js';
 import { fromHex, type Hex } from './codec/bytes.ts';
@@ -7,7 +8,8 @@ import { parseJson, textIn } from './codec/json.ts';
 import { encode, hash, i32, i64, struct, text } from './codec/layout.ts';
 import { type Signer, signerFromSeed } from './crypto/ed25519.ts';
 import { wellFormed } from './errors.ts';
-import { bindingPart, type FloorStore } from './gateway/floor.ts';
+import { bindingPart } from './gateway/floor.ts';
+import type { ClientStore } from './gateway/store.ts';
 import { Genesis } from './ledger/genesis.ts';
 
 export async function readGenesis(file: string): Promise<Genesis> {
@@ -20,15 +22,31 @@ export async function readKey(file: string): Promise<Signer> {
 }
 
 /**
- * Keeps one network's floor in a folder, as the name of an empty file. A higher one is made before a lower one is
- * removed, so processes can share the folder without a lock, and no crash can lower the floor. The name is `HEIGHT.EPOCH`,
- * or `HEIGHT` if the epoch is unknown. Earlier releases read only digits, so `0HEIGHT` repeats the former for them.
+ * Keeps what is learnt of one network in a folder. A newer file is made before an older one is removed, so processes can
+ * share the folder without a lock, and no crash can lose anything. The handovers are the lines of `handovers.COUNT`. The floor
+ * is the name of an empty file: `HEIGHT.EPOCH`, or `HEIGHT` if the epoch is unknown. Earlier releases read only digits, so
+ * `0HEIGHT` repeats the former for them.
  */
-export function folderFloor(folder: string): FloorStore {
-  const files = async () => {
+export function folderStore(folder: string): ClientStore {
+  const listed = async () => {
     const made = await mkdir(folder, { recursive: true });
     if (made !== undefined) await sync(dirname(made), 'r');
-    return (await readdir(folder))
+    return readdir(folder);
+  };
+  const listOf = (count: number) => join(folder, `handovers.${count}`);
+  const counts = async () => (await listed()).flatMap((name) => /^handovers\.(\d+)$/.exec(name)?.[1] ?? []).map(Number);
+  const loadHandovers = async (): Promise<Hex[]> => {
+    const longest = Math.max(0, ...(await counts()));
+    try {
+      return longest === 0 ? [] : (await readFile(listOf(longest), 'utf8')).split('\n');
+    } catch (error) {
+      // Another process may have replaced the list by a longer one.
+      if (Math.max(...(await counts())) > longest) return loadHandovers();
+      throw error;
+    }
+  };
+  const files = async () => {
+    return (await listed())
       .filter((name) => /^\d+(\.\d+)?$/.test(name))
       .map((name) => {
         const [height, epoch] = name.split('.').map(Number) as [number, number?];
@@ -36,6 +54,16 @@ export function folderFloor(folder: string): FloorStore {
       });
   };
   return {
+    loadHandovers,
+    async keepHandovers(handovers) {
+      const shorter = (await counts()).filter((count) => count < handovers.length);
+      const draft = join(folder, `draft.${randomUUID()}`);
+      await writeFile(draft, handovers.join('\n'));
+      await sync(draft, 'a');
+      await rename(draft, listOf(handovers.length));
+      await sync(folder, 'r');
+      await Promise.all(shorter.map((count) => rm(listOf(count), { force: true })));
+    },
     async load(ends = []) {
       const kept = (await files()).filter(({ isRepeat }) => !isRepeat);
       return Math.max(0, ...kept.map(({ height, epoch }) => bindingPart(height, epoch, ends)));

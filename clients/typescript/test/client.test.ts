@@ -5,11 +5,12 @@ import { join } from 'node:path';
 import { describe, test } from 'node:test';
 import {
   type Answer,
+  type ClientStore,
   type Fault,
-  type FloorStore,
   GatewayLiedError,
   GranaryClient,
   MalformedError,
+  NO_STORE,
   NoAnswerError,
   Transaction,
   toBase64,
@@ -17,7 +18,7 @@ import {
   verifyReceiptFile,
   verifyStatement,
 } from '../src/index.ts';
-import { folderFloor } from '../src/node.ts';
+import { folderStore } from '../src/node.ts';
 import {
   absenceReply,
   accountReply,
@@ -36,7 +37,7 @@ const AFTER_THE_WINDOW_MILLIS = NOW_MILLIS + GENESIS.timing.idWindowMillis + 1;
 const BRIEFLY = { timeoutMillis: 100 };
 
 /** A client of a gateway that gives these replies in turn, and then the last one for ever. */
-function clientOf(replies: Scripted[], floor?: FloorStore) {
+function clientOf(replies: Scripted[], store: ClientStore = NO_STORE) {
   const requests: { url: string; body: unknown }[] = [];
   const gateway: typeof fetch = async (url, init) => {
     const tip = tipReply(url);
@@ -47,7 +48,7 @@ function clientOf(replies: Scripted[], floor?: FloorStore) {
     if (reply instanceof Error) throw reply;
     return reply instanceof Response ? reply : Response.json(reply);
   };
-  const options = { genesis: GENESIS, gateway: 'http://gateway.test', fetch: gateway, now: () => NOW_MILLIS, floor };
+  const options = { genesis: GENESIS, gateway: 'http://gateway.test', fetch: gateway, now: () => NOW_MILLIS, store };
   return { client: new GranaryClient(options), requests };
 }
 
@@ -148,7 +149,7 @@ describe('an outcome', async () => {
   });
 
   test('is withheld while its height cannot be kept', async () => {
-    const broken = { load: () => 0, raise: () => Promise.reject(new Error('the disk is full')) };
+    const broken = { ...NO_STORE, load: () => 0, raise: () => Promise.reject(new Error('the disk is full')) };
     assert.equal((await clientOf([settled], broken).client.submit(payment)).status, 'unknown');
   });
 });
@@ -188,7 +189,7 @@ describe('a read', () => {
       if (++asked === 2) twoAsked.resolve();
       return disk.promise;
     };
-    const { client } = clientOf([accountReply(9, 2n)], { load: () => 0, raise });
+    const { client } = clientOf([accountReply(9, 2n)], { ...NO_STORE, raise });
     const reads = [client.account(2), client.account(2)];
 
     assert.equal(await Promise.race([...reads, twoAsked.promise]), undefined);
@@ -199,14 +200,14 @@ describe('a read', () => {
   test('respects the floor of an earlier process, and of one beside it', async (context) => {
     const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
     context.after(() => rm(folder, { recursive: true }));
-    const beside = clientOf([accountReply(8, 1n)], folderFloor(folder)).client;
+    const beside = clientOf([accountReply(8, 1n)], folderStore(folder)).client;
     await beside.account(2);
-    await clientOf([accountReply(9, 2n)], folderFloor(folder)).client.account(2);
+    await clientOf([accountReply(9, 2n)], folderStore(folder)).client.account(2);
 
     assert.deepEqual((await readdir(folder)).sort(), ['09', '9.0']);
     await assert.rejects(beside.account(2), stale);
-    await Promise.all([12, 30, 11, 29].map((height) => folderFloor(folder).raise(height)));
-    assert.equal(await folderFloor(folder).load(), 30);
+    await Promise.all([12, 30, 11, 29].map((height) => folderStore(folder).raise(height)));
+    assert.equal(await folderStore(folder).load(), 30);
   });
 
   test('is refused when its seal is over 30 s old', async () => {

@@ -7,13 +7,14 @@ import { decode, encode, list, u8 } from '../src/codec/layout.ts';
 import { Signatures } from '../src/crypto/quorum.ts';
 import { isVerdict } from '../src/errors.ts';
 import {
+  type ClientStore,
   type FileVerdict,
-  type FloorStore,
   fromBase64,
   fromHex,
   GatewayLiedError,
   type Genesis,
   GranaryClient,
+  NO_STORE,
   NoAnswerError,
   ReleaseTooOldError,
   Transaction,
@@ -29,7 +30,7 @@ import {
 } from '../src/index.ts';
 import { Handover } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
-import { folderFloor } from '../src/node.ts';
+import { folderStore } from '../src/node.ts';
 import { FeedProof } from '../src/proof/feed.ts';
 import { checkExpiry, Receipt } from '../src/proof/receipt.ts';
 import { RecordProof } from '../src/proof/register.ts';
@@ -139,6 +140,7 @@ describe('a client', () => {
       );
     };
     return new GranaryClient({
+      store: NO_STORE,
       genesis: knowing(known),
       gateway: 'http://gateway.test',
       fetch: gateway,
@@ -157,7 +159,7 @@ describe('a client', () => {
   const FORGED_HEIGHT = 2 ** 24;
 
   /** Its gateway forges a height for account 2, with the first epoch's keys, and is otherwise honest. */
-  function clientAtFloor(known: string, floor?: FloorStore) {
+  function clientAtFloor(known: string, store: ClientStore = NO_STORE) {
     const gateway: typeof fetch = async (url) => {
       const { pathname, searchParams } = new URL(String(url));
       if (pathname === '/v1/handovers') return Response.json({ handovers: handoversIn(row('handovers', 'first')) });
@@ -167,11 +169,11 @@ describe('a client', () => {
       return tipReply(url) ?? Response.json({ proof: toBase64(encode(RecordProof, book)) });
     };
     return new GranaryClient({
+      store,
       genesis: knowing(known),
       gateway: 'http://gateway.test',
       fetch: gateway,
       now: () => nowMillis,
-      floor,
     });
   }
 
@@ -180,21 +182,39 @@ describe('a client', () => {
     context.after(() => rm(folder, { recursive: true }));
     const running = clientAtFloor('');
     await running.account(2);
-    await clientAtFloor('', folderFloor(folder)).account(2);
+    await clientAtFloor('', folderStore(folder)).account(2);
 
-    for (const client of [running, clientAtFloor('', folderFloor(folder))]) {
+    for (const client of [running, clientAtFloor('', folderStore(folder))]) {
       await assert.rejects(client.book(0, BRIEFLY), NoAnswerError);
       const { height } = await client.book(0, { timeoutMillis: 10_000 });
       assert.equal(await client.floor(), height);
     }
-    assert.equal(await clientAtFloor('first', folderFloor(folder)).floor(), book.seal.attestation.height);
+    assert.equal(await clientAtFloor('first', folderStore(folder)).floor(), book.seal.attestation.height);
+  });
+
+  test('remembers a handover after a restart, and so believes no retired keys', async (context) => {
+    const folder = await mkdtemp(join(tmpdir(), 'granary-store-'));
+    context.after(() => rm(folder, { recursive: true }));
+    await clientAtFloor('', folderStore(folder)).book(0);
+
+    const restarted = clientAtFloor('', folderStore(folder));
+
+    await assert.rejects(restarted.account(2, BRIEFLY));
+    assert.equal(restarted.genesis.epoch.number, 1);
+  });
+
+  test('cannot be made without a store', () => {
+    assert.throws(
+      () => new GranaryClient({ genesis: knowing(''), gateway: 'http://gateway.test' } as never),
+      /needs a store/,
+    );
   });
 
   test('keeps a height whose epoch it was not told', async (context) => {
     const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
     context.after(() => rm(folder, { recursive: true }));
-    const afterHandover = () => clientAtFloor('first', folderFloor(folder)).floor();
-    const client = clientAtFloor('', folderFloor(folder));
+    const afterHandover = () => clientAtFloor('first', folderStore(folder)).floor();
+    const client = clientAtFloor('', folderStore(folder));
 
     await writeFile(join(folder, '1000000'), '');
     assert.equal(await afterHandover(), 1_000_000);
@@ -208,10 +228,10 @@ describe('a client', () => {
       for (const isEarlierFirst of [true, false]) {
         const folder = await mkdtemp(join(tmpdir(), 'granary-floor-'));
         context.after(() => rm(folder, { recursive: true }));
-        const raises = [() => writeFile(join(folder, '100'), ''), () => folderFloor(folder).raise(height, 0)];
+        const raises = [() => writeFile(join(folder, '100'), ''), () => folderStore(folder).raise(height, 0)];
         for (const raise of isEarlierFirst ? raises : raises.reverse()) await raise();
 
-        assert.equal(await folderFloor(folder).load([50]), 100);
+        assert.equal(await folderStore(folder).load([50]), 100);
       }
     }
   });
@@ -244,6 +264,7 @@ describe('a client', () => {
       return tipReply(url) ?? payerReply(url) ?? Response.json({}, { status: 403 });
     };
     const client = new GranaryClient({
+      store: NO_STORE,
       genesis,
       gateway: 'http://gateway.test',
       fetch: gateway,

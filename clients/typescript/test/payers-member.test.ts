@@ -3,10 +3,10 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { hash } from '../src/codec/layout.ts';
 import { KeyVoucher } from '../src/gateway/voucher.ts';
-import { Genesis, GranaryClient, Transaction, toBase64, toHex } from '../src/index.ts';
+import { GranaryClient, NO_STORE, Transaction, toBase64, toHex } from '../src/index.ts';
 import { authorise, keyOf } from '../src/ledger/transaction.ts';
 import { NOW_MILLIS, payerReply, receiptOf, receiptReply, tipReply, transfer } from './sample-ledger.ts';
-import { GENESIS, GENESIS_JSON, sampleKey } from './vectors.ts';
+import { GENESIS, sampleKey } from './vectors.ts';
 
 const MEMBER = sampleKey('member:0');
 const PAYER = sampleKey('account:1');
@@ -30,7 +30,7 @@ async function claimed(): Promise<Transaction> {
   return Transaction.of(body, [payers, { ...payers, signature }]);
 }
 
-async function statusOf(old: Transaction, presentKey: string, options: { genesis?: Genesis; member?: number } = {}) {
+async function statusOf(old: Transaction, member: number | undefined) {
   const statement = { member: 0, key: 'february', outcome: 'settled', bodyHash: old.key.bodyHash };
   const signature = toHex(await MEMBER.sign(GENESIS.bytesToSign('keyVoucher', KeyVoucher, statement)));
   const reply = {
@@ -39,31 +39,24 @@ async function statusOf(old: Transaction, presentKey: string, options: { genesis
     outcome: 'settled',
     voucher: { member: 0, epoch: 0, signature },
   };
-  const gateway: typeof fetch = async (url) => tipReply(url) ?? payerReply(url, presentKey) ?? Response.json(reply);
+  const gateway: typeof fetch = async (url) => tipReply(url) ?? payerReply(url) ?? Response.json(reply);
   const client = new GranaryClient({
+    store: NO_STORE,
     genesis: GENESIS,
     gateway: 'http://gateway.test',
     fetch: gateway,
     now: () => NOW_MILLIS,
-    ...options,
+    member,
   });
   return (await client.transfer('february', { from: 1n, to: 2n, amount: 9n })).status;
 }
 
-test("a member that the payer's former key named is not taken for the payer's", async () => {
+test('a key has an outcome only for a client that names its member', async () => {
   const old = await claimed();
-  const next = sampleKey('next').publicKey;
 
-  assert.equal(await statusOf(old, PAYER.publicKey), 'settled');
-  assert.equal(await statusOf(old, next, { member: 0 }), 'settled');
-  assert.equal(await statusOf(old, next), 'unknown');
-});
-
-test("nor is the account's manager, on a ledger that release 0.2 founded", async () => {
-  const { genesis } = Genesis.inspect(JSON.stringify({ ...JSON.parse(GENESIS_JSON), payment_keys: undefined }));
-
-  assert.equal(await statusOf(unclaimed, PAYER.publicKey, { genesis, member: 0 }), 'settled');
-  assert.equal(await statusOf(unclaimed, PAYER.publicKey, { genesis }), 'unknown');
+  assert.equal(await statusOf(old, 0), 'settled');
+  assert.equal(await statusOf(old, 1), 'unknown');
+  await assert.rejects(statusOf(old, undefined), /needs the option "member"/);
 });
 
 test('a voucher counts only if its epoch went on until lately (B2546)', async () => {
@@ -82,7 +75,8 @@ test('a voucher counts only if its epoch went on until lately (B2546)', async ()
     const statusIfEndedAt = async (endMillis: number, timeoutMillis: number) => {
       const gateway: typeof fetch = async (url) => tipReply(url, endMillis) ?? Response.json(reply);
       const options = { genesis: GENESIS, gateway: 'http://gateway.test', fetch: gateway, now: () => NOW, member: 0 };
-      return (await new GranaryClient(options).keyOutcome('february', { timeoutMillis })).status;
+      return (await new GranaryClient({ ...options, store: NO_STORE }).keyOutcome('february', { timeoutMillis }))
+        .status;
     };
 
     assert.equal(await statusIfEndedAt(NOW, 30_000), outcome);

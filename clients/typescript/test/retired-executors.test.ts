@@ -1,7 +1,7 @@
 /** B2370. The gateway has the founding executors' keys, and hides the handover. */
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { GranaryClient, NoAnswerError, newTransactionId } from '../src/index.ts';
+import { GranaryClient, NO_STORE, NoAnswerError, newTransactionId } from '../src/index.ts';
 import {
   absenceReply,
   accountReply,
@@ -20,6 +20,7 @@ const { key } = await transfer(1n, newTransactionId(NOW_MILLIS + DAY_MILLIS));
 function clientOf(reply: object, tip: (url: unknown) => Response | undefined): GranaryClient {
   const gateway: typeof fetch = async (url) => tip(url) ?? Response.json(reply);
   return new GranaryClient({
+    store: NO_STORE,
     genesis: GENESIS,
     gateway: 'http://gateway.test',
     fetch: gateway,

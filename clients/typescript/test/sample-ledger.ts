@@ -73,9 +73,9 @@ export function accountReply(height: number, balance: bigint, timeMillis = NOW_M
 }
 
 /** What a gateway says of account 1, which is under this key, and of its asset. */
-export function payerReply(url: unknown, key = sampleKey('account:1').publicKey): Response | undefined {
+export function payerReply(url: unknown): Response | undefined {
   const asset = 'UNIT@0';
-  const keys = { threshold: 1, keys: [key] };
+  const keys = { threshold: 1, keys: [sampleKey('account:1').publicKey] };
   const records: RegisterRecord[] = [
     {
       type: 'account',

@@ -11,6 +11,7 @@ import {
   fromHex,
   GatewayLiedError,
   GranaryClient,
+  NO_STORE,
   type Outcome,
   Transaction,
   toBase64,
@@ -65,6 +66,7 @@ async function live({ question, subject, proof, displacement }: Row): Promise<st
     displacement: displacement && toBase64(displacement),
   };
   const client = new GranaryClient({
+    store: NO_STORE,
     genesis: GENESIS,
     gateway: 'http://gateway.test',
     fetch: async (url) => tipReply(url) ?? Response.json(reply),

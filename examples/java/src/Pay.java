@@ -7,8 +7,8 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
-import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 
 void main() {
@@ -18,9 +18,11 @@ void main() {
     var memberKey = Ed25519.SCHEME.signer(KeyFile.read(dir.resolve("example/member-1.key")));
     var payer = Ed25519.SCHEME.signer(KeyFile.read(dir.resolve("example/account-1.key")));
     var timeout = Duration.ofSeconds(60);
+    // The client stores each change of nodes there, so that retired keys cannot fool it after a restart.
+    var directory = DirectorySource.besideGenesis(genesis, dir.resolve("genesis.json"));
 
     try (var runtime = new ClientRuntime(1);
-            var client = GranaryClient.connect(runtime, new Verifier(genesis, Ed25519.SCHEME), 1, memberKey)) {
+            var client = GranaryClient.connect(runtime, directory, 1, memberKey)) {
         var id = TransactionId.at(System.currentTimeMillis(), new SecureRandom());
         var body = TransactionBody.transfer(genesis, id, payer.publicKey(), new Operation.Transfer(1, 2, 500), Bytes.EMPTY);
 

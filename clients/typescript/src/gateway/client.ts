@@ -17,12 +17,13 @@ import { type Reading, verifyFeedPage, verifyRecord } from '../proof/offline.ts'
 import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn, requirePresent } from './answer.ts';
-import { Floor, type FloorStore } from './floor.ts';
+import { Floor } from './floor.ts';
 import { askAcrossEpochs, fetchHandovers } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
 import { isWorthRetrying, Link, pause, proofIn, type Question, type Reply } from './link.ts';
 import { MAX_SEAL_AGE_MILLIS, OrderersTime } from './orderers-time.ts';
 import { type Period, statementIn } from './statement-reply.ts';
+import { type ClientStore, StoredHandovers } from './store.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
@@ -36,10 +37,10 @@ export interface ClientOptions {
   readonly gateway: string | URL;
   /** From the gateway's operator, unless it has opened reading. To submit, it must have been made with `--may send`. */
   readonly token?: string;
-  /** The number of the gateway's member, whose payment keys are meant. Without it, the first `transfer` shows that. */
+  /** The number of the gateway's member, whose payment keys are meant. `transfer` and `keyOutcome` need it. */
   readonly member?: number;
-  /** Keeps the floor across restarts. Without one it lasts as long as the client. */
-  readonly floor?: FloorStore;
+  /** Keeps the handovers and the floor across restarts. In Node, use `folderStore` from `granary-ledger/node`. */
+  readonly store: ClientStore;
   /** Carries every request, such as through a proxy. Without it Node uses its `http`, which is several times faster. */
   readonly fetch?: typeof fetch;
   /** Unix milliseconds, by which a seal is judged too old. */
@@ -48,7 +49,6 @@ export interface ClientOptions {
 
 interface Payer {
   readonly scale: number;
-  readonly keys: Account['keys'];
   readonly readIn: Epoch;
 }
 
@@ -72,20 +72,24 @@ export class GranaryClient {
   readonly #now: () => number;
   readonly #orderersTime: OrderersTime;
   readonly #payers = new Map<bigint, Payer>();
-  #member: number | undefined;
+  readonly #handovers: StoredHandovers;
+  readonly #member: number | undefined;
   #mayLackHandover = false;
 
   constructor(options: ClientOptions) {
+    wellFormed(options.store?.keepHandovers !== undefined, "a client needs a store, such as folderStore('granary')");
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
-    this.#floor = new Floor(this.genesis, options.floor);
+    this.#floor = new Floor(this.genesis, options.store);
+    this.#handovers = new StoredHandovers(this.genesis, options.store);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
   }
 
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
-  floor(): Promise<number> {
+  async floor(): Promise<number> {
+    await this.#handovers.load();
     return this.#floor.height();
   }
 
@@ -119,8 +123,9 @@ export class GranaryClient {
   async transfer(key: string, order: TransferOrder, options?: CallOptions): Promise<KeyedAnswer> {
     wellFormed(/^[ -~]{1,255}$/.test(key), 'a payment key has 1 to 255 ASCII characters');
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    const answer = await this.#keyed(options, async (signal) => {
-      const { scale, keys } = await this.#payer(order.from, { ...options, signal });
+    const member = this.#requireMember();
+    return this.#keyed(options, async (signal) => {
+      const { scale } = await this.#payer(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale);
       const { from, to, reference } = order;
       return {
@@ -128,26 +133,21 @@ export class GranaryClient {
         path: '/v1/transfers?voucher=true',
         headers: { 'Idempotency-Key': JSON.stringify(key) },
         body: printJson({ from, to, amount, ...(reference ? { reference } : {}) }),
-        believe: (reply) =>
-          keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } }),
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member, order }),
       };
     });
-    if ('transaction' in answer) this.#member ??= answer.transaction.body.claim?.member;
-    return answer;
   }
 
-  /**
-   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
-   * A used key is `unknown` too, with no such status, until the client knows its `member`.
-   */
-  keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
+  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  async keyOutcome(key: string, options?: CallOptions): Promise<KeyedAnswer> {
+    const member = this.#requireMember();
     return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key)
         ? `/v1/keys?key=${key}&voucher=true`
         : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member }),
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member }),
     }));
   }
 
@@ -257,8 +257,22 @@ export class GranaryClient {
     return read;
   }
 
-  #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
-    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
+  #requireMember(): number {
+    wellFormed(
+      this.#member !== undefined,
+      'a payment key needs the option "member": the number of the gateway\'s member',
+    );
+    return this.#member;
+  }
+
+  async #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
+    await this.#handovers.load();
+    try {
+      return await askAcrossEpochs(this.#link, this.genesis, question, deadline);
+    } finally {
+      await this.#handovers.keep();
+    }
   }
 
   /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
@@ -275,7 +289,7 @@ export class GranaryClient {
           if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
         });
       }
-      const floor = await this.#floor.height();
+      const floor = await this.floor();
       const path = `${request.path}${request.path.includes('?') ? '&' : '?'}floor=${floor}`;
       try {
         return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
@@ -327,16 +341,16 @@ export class GranaryClient {
     }
   }
 
-  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
+  /** Within an epoch a payer's scale never changes. */
   async #payer(number: bigint, options: CallOptions): Promise<Payer> {
     const known = this.#payers.get(number);
     const readIn = this.genesis.epoch;
-    if (known?.readIn === readIn && this.#member !== undefined) return known;
+    if (known?.readIn === readIn) return known;
     const { value: account } = await this.account(number, options);
     const asset = account && (await this.asset(account.asset, options)).value;
     wellFormed(account !== undefined && asset !== undefined, `there is no account ${number}`);
     if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
+    const payer = { scale: asset.goods.scale, readIn };
     this.#payers.set(number, payer);
     return payer;
   }

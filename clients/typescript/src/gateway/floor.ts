@@ -26,7 +26,7 @@ export class Floor {
 
   constructor(
     private readonly genesis: Genesis,
-    private readonly store?: FloorStore,
+    private readonly store: FloorStore,
   ) {}
 
   async height(): Promise<number> {
@@ -34,7 +34,7 @@ export class Floor {
     const ends = Array.from({ length: inEpoch }, (_, ended) => this.genesis.epochAt(ended + 1).opening.height);
     if (this.#loaded.inEpoch !== inEpoch) this.#loaded = { height: 0, inEpoch };
     const loaded = this.#loaded;
-    const stored = checkedHeight((await this.store?.load(ends)) ?? 0);
+    const stored = checkedHeight(await this.store.load(ends));
     loaded.height = Math.max(loaded.height, stored);
     return Math.max(
       loaded.height,
@@ -53,7 +53,7 @@ export class Floor {
     this.#byEpoch.set(epoch, seen);
     // A height that is still on its way to the store does not count: this answer might be seen before it gets there.
     if (height <= seen.keptHeight) return;
-    await this.store?.raise(height, epoch);
+    await this.store.raise(height, epoch);
     seen.keptHeight = Math.max(seen.keptHeight, height);
   }
 }

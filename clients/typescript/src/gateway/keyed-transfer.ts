@@ -1,9 +1,7 @@
 import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds } from '../errors.ts';
 import type { Genesis } from '../ledger/genesis.ts';
-import type { Account } from '../ledger/records.ts';
 import { Transaction } from '../ledger/transaction.ts';
-import { usesId } from '../proof/receipt.ts';
 import { answerIn, type ProvenAnswer } from './answer.ts';
 import { proofIn, type Reply, unprovable } from './link.ts';
 import { memberVouchingIn } from './voucher.ts';
@@ -26,10 +24,8 @@ export type KeyedAnswer =
 /** What an answer must be about. Each member has keys of its own. */
 export interface KeyedQuestion {
   readonly key: string;
-  /** The gateway's member, if that is known. */
-  readonly member: number | undefined;
-  /** What was ordered, and the paying account's present keys. */
-  readonly order?: TransferOrder & { readonly keys: Account['keys'] };
+  readonly member: number;
+  readonly order?: TransferOrder;
 }
 
 /** Returns the proven outcome in a reply. It must be of this key of the payer's member, and make no other payment. */
@@ -44,18 +40,8 @@ export function keyedAnswerIn(genesis: Genesis, reply: Reply, asked: KeyedQuesti
   const isOrdered = asked.order === undefined || pays(transaction, asked.order);
   holds(isOrdered, 'wrong-subject', 'the transaction is another payment');
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = memberNamedBy(transaction, answer, asked) === member;
-  requirePayersMember(member, asked, isPayers);
+  requirePayersMember(member, asked);
   return { ...answer, transaction, member };
-}
-
-/** The member whose key a transaction used, if the ledger shows that the caller's own payer signed it. */
-function memberNamedBy({ body }: Transaction, answer: ProvenAnswer, { order }: KeyedQuestion) {
-  if (order === undefined || body.origin !== order.from || answer.status === 'expired') return undefined;
-  if (answer.status === 'refused' && !usesId(answer.outcome)) return undefined;
-  // A former key may have been in the hands of a member that the payer has left.
-  const signed = order.keys.keys.filter((key) => body.signers.includes(key));
-  return signed.length >= order.keys.threshold ? body.claim?.member : undefined;
 }
 
 function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQuestion): KeyedAnswer | undefined {
@@ -63,20 +49,12 @@ function answerWithoutTransaction(genesis: Genesis, result: Reply, asked: KeyedQ
   if (result.voucher === undefined) return undefined;
   if (result.body_hash !== undefined) throw unprovable("it no longer has the key's transaction");
   const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked, false);
+  requirePayersMember(member, asked);
   return { status: 'cancelled', member };
 }
 
-/** Any member's customer can use up a key of the same name there, so no outcome is taken from an unknown member. */
-function requirePayersMember(member: number, asked: KeyedQuestion, isNamedByPayer: boolean): void {
-  if (asked.member !== undefined) {
-    holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
-  } else if (!isNamedByPayer) {
-    // What the gateway says is left out, or the caller might act on it.
-    throw unprovable(
-      'the key may have paid, but this client does not know whose keys it means. Give it the option "member"',
-    );
-  }
+function requirePayersMember(member: number, asked: KeyedQuestion): void {
+  holds(member === asked.member, 'wrong-subject', `the key is member ${member}'s`);
 }
 
 /** A payment across banks has two legs, of which the first leaves the payer and the second reaches the payee. */

@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { readFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, before, describe, test } from 'node:test';
-import { GranaryClient, NoAnswerError } from '../../src/index.ts';
+import { GranaryClient, NO_STORE, NoAnswerError } from '../../src/index.ts';
 import {
   DIR,
   fileWith,
@@ -43,7 +43,7 @@ describe('a gateway that asks for a token', async () => {
       (error) => error instanceof NoAnswerError && error.problem?.code === 'no-token',
     );
 
-    const client = new GranaryClient({ genesis, gateway, token });
+    const client = new GranaryClient({ store: NO_STORE, genesis, gateway, token });
     const { height } = await settle(client, await payment(700n, 701n, 5n));
     assert.ok((await client.account(701, PATIENTLY)).height >= height);
   });

@@ -21,7 +21,7 @@ test("in Chromium, the gateway's bundle checks Java's receipt, pays, and reads",
   const seen = await page.evaluate(async ({ bundle, genesisText, receipt, transaction }) => {
     const ledger: typeof import('../../src/index.ts') = await import(bundle);
     const genesis = ledger.Genesis.parse(genesisText);
-    const client = new ledger.GranaryClient({ genesis, gateway: location.origin });
+    const client = new ledger.GranaryClient({ store: ledger.NO_STORE, genesis, gateway: location.origin });
     const forged = ledger.verifyReceiptFile(genesis, receipt.replace(/"amount" : 70/, '"amount" : 700'));
     const stranger = ledger.signerFromSeed(crypto.getRandomValues(new Uint8Array(32)));
     const operations = [{ type: 'transfer', from: 300n, to: 301n, amount: 1n }] as const;

@@ -7,6 +7,7 @@ import { KeyVoucher } from '../../src/gateway/voucher.ts';
 import {
   GatewayLiedError,
   GranaryClient,
+  NO_STORE,
   NoAnswerError,
   newTransactionId,
   sign,
@@ -18,8 +19,8 @@ import { openDemo } from '../../src/node.ts';
 import { DIR, fileWith, GENESIS_FILE, gateway, genesis, granary, PATIENTLY } from './network.ts';
 
 const token = await readFile(join(DIR, 'gateway/token'), 'utf8');
-const newPayer = (send = fetch) => new GranaryClient({ genesis, gateway, token, fetch: send });
-const newReader = (send = fetch) => new GranaryClient({ genesis, gateway, token, fetch: send, member: 44 });
+const newPayer = (send = fetch) =>
+  new GranaryClient({ store: NO_STORE, genesis, gateway, token, fetch: send, member: 44 });
 
 test('a key pays once from any number of clients, and its receipt is the one that Java checks', async () => {
   const order = { from: 611n, to: 612n, amount: 75n, reference: 'Invoice 9' };
@@ -28,7 +29,7 @@ test('a key pays once from any number of clients, and its receipt is the one tha
   assert.ok('cause' in unused && unused.cause instanceof NoAnswerError && unused.cause.problem?.status === 404);
 
   const answers = await Promise.all([1, 2, 3].map(() => newPayer().transfer(key, order, PATIENTLY)));
-  const reader = newReader();
+  const reader = newPayer();
   const asked = await reader.keyOutcome(key, PATIENTLY);
 
   assert.ok(asked.status === 'settled');
@@ -95,12 +96,10 @@ test('an equal payment under another key is a lie, whichever other member vouche
     .memberKey(3)
     .sign(genesis.bytesToSign('keyVoucher', KeyVoucher, statement));
   send = answering({ ...january, voucher: { member: 3, epoch: 0, signature: toHex(signature) } });
-  const told = new GranaryClient({ genesis, gateway, token, fetch: send, member: 44 });
 
-  assert.equal((await newPayer(send).transfer('february', rent, PATIENTLY)).status, 'unknown');
-  assert.equal((await newPayer(send).keyOutcome('february', PATIENTLY)).status, 'unknown');
+  assert.ok(isLie(await newPayer(send).transfer('february', rent, PATIENTLY)));
+  assert.ok(isLie(await newPayer(send).keyOutcome('february', PATIENTLY)));
   assert.ok(isLie(await experienced.keyOutcome('february', PATIENTLY)));
-  assert.ok(isLie(await told.keyOutcome('february', PATIENTLY)));
 });
 
 test("another member's own payment is not taken for a key's", async () => {
@@ -113,27 +112,19 @@ test("another member's own payment is not taken for a key's", async () => {
   const signature = await demo.memberKey(3).sign(genesis.bytesToSign('keyVoucher', KeyVoucher, statement));
   const send = answering({ ...reply, transaction, voucher: { member: 3, epoch: 0, signature: toHex(signature) } });
 
-  const answer = await newPayer(send).keyOutcome('march', PATIENTLY);
-
-  assert.ok(answer.status === 'unknown' && answer.cause instanceof NoAnswerError, answer.status);
-  assert.match(answer.cause.message, /may have paid.*"member"/);
-  assert.notEqual(answer.cause.problem?.status, 404);
-  assert.ok(isLie(await newReader(send).keyOutcome('march', PATIENTLY)));
+  assert.ok(isLie(await newPayer(send).keyOutcome('march', PATIENTLY)));
   const order = { from: 633n, to: 634n, amount: 1n };
   assert.equal((await newPayer(send).transfer('march', order, PATIENTLY)).status, 'unknown');
 });
 
-test('a cancelled key has a final answer, if the client knows whose keys it means', async () => {
+test('a cancelled key has a final answer', async () => {
   assert.equal((await call('/v1/keys/withdrawn?wait=120', { method: 'DELETE' })).outcome, 'cancelled');
   const order = { from: 629n, to: 619n, amount: 1n };
 
-  const told = new GranaryClient({ genesis, gateway, token, member: 44 });
+  const told = newPayer();
 
   assert.deepEqual(await told.transfer('withdrawn', order, PATIENTLY), { status: 'cancelled', member: 44 });
   assert.deepEqual(await told.keyOutcome('withdrawn', PATIENTLY), { status: 'cancelled', member: 44 });
-  // Member 44 manages the account, but the payer's gateway may be another's, where this key has paid.
-  assert.equal((await newPayer().transfer('withdrawn', order, PATIENTLY)).status, 'unknown');
-  assert.equal((await newPayer().keyOutcome('withdrawn', PATIENTLY)).status, 'unknown');
 });
 
 test('a key that looks like a folder is found', async () => {
@@ -146,7 +137,7 @@ test('a key that looks like a folder is found', async () => {
 
 test('no spoiled repeat of a settled payment says that nothing was paid', async () => {
   const order = { from: 635n, to: 636n, amount: 2n };
-  const paid = await newReader().transfer('spoiled', order, PATIENTLY);
+  const paid = await newPayer().transfer('spoiled', order, PATIENTLY);
   assert.ok(paid.status === 'settled');
   const narrow = await granary(
     'gateway',
@@ -161,14 +152,14 @@ test('no spoiled repeat of a settled payment says that nothing was paid', async 
     DIR,
   );
   const cut: typeof fetch = (url, init) => fetch(url, { ...init, body: init?.body && String(init.body).slice(0, -6) });
-  const fullDisk = { load: () => 0, raise: () => Promise.reject(new Error('the disk is full')) };
+  const fullDisk = { ...NO_STORE, raise: () => Promise.reject(new Error('the disk is full')) };
   const clocks = [-2, 2].map((days) => ({ now: () => Date.now() + days * 86_400_000 }));
   const briefly = { timeoutMillis: 3000 };
 
   await Promise.all(
-    [{ token: narrow }, { token: 'mistyped' }, { member: 3 }, { fetch: cut }, { floor: fullDisk }, ...clocks].map(
+    [{ token: narrow }, { token: 'mistyped' }, { member: 3 }, { fetch: cut }, { store: fullDisk }, ...clocks].map(
       async (spoiled) => {
-        const client = new GranaryClient({ genesis, gateway, token, member: 44, ...spoiled });
+        const client = new GranaryClient({ store: NO_STORE, genesis, gateway, token, member: 44, ...spoiled });
         const repeats = [
           client.transfer('spoiled', order, briefly),
           client.keyOutcome('spoiled', briefly),
@@ -178,5 +169,5 @@ test('no spoiled repeat of a settled payment says that nothing was paid', async 
       },
     ),
   );
-  assert.equal((await newReader().account(636n, PATIENTLY)).value?.balance, 1_000_002n);
+  assert.equal((await newPayer().account(636n, PATIENTLY)).value?.balance, 1_000_002n);
 });

@@ -6,7 +6,7 @@ import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { chromium } from 'playwright-core';
-import { type Answer, GranaryClient, sign, type Transaction } from '../../src/index.ts';
+import { type Answer, GranaryClient, NO_STORE, sign, type Transaction } from '../../src/index.ts';
 import { openDemo } from '../../src/node.ts';
 
 assert.ok(process.env.GRANARY_DIR, 'set GRANARY_DIR to the folder of a running network');
@@ -18,7 +18,7 @@ export const PATIENTLY = { timeoutMillis: 120_000 };
 export const WITH_CHROMIUM = { skip: process.env.GRANARY_CHROMIUM ? false : 'GRANARY_CHROMIUM is not set' };
 
 export function newClient(url = gateway): GranaryClient {
-  return new GranaryClient({ genesis, gateway: url });
+  return new GranaryClient({ store: NO_STORE, genesis, gateway: url });
 }
 
 /** Runs the `granary` command, which must succeed, and returns what it printed. */

@@ -107,23 +107,14 @@ public final class GranaryClient implements AutoCloseable {
 
     /**
      * Makes a client that keeps links to all storage nodes and executors, without waiting for them. Many clients may
-     * share one runtime.
+     * share one runtime. Take the source from {@link DirectorySource#besideGenesis}, which stores the handovers, so that
+     * retired keys cannot fool the client after a restart.
      */
-    public static GranaryClient connect(ClientRuntime runtime, Verifier verifier, int member, Signer clientKey) {
-        return connect(runtime, verifier, member, clientKey, node -> node.layer() != Layer.ORDERING);
-    }
-
-    /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. Unless it dials as many executors as saving needs, it can read only {@link #atFloor}. */
-    public static GranaryClient connect(
-            ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
-        return connect(runtime, DirectorySource.of(Directory.of(verifier)), member, clientKey, dialed);
-    }
-
-    /** Makes a client that starts from what an earlier one has learnt, so that it finds the nodes after all the founders have gone. */
     public static GranaryClient connect(ClientRuntime runtime, DirectorySource source, int member, Signer clientKey) {
         return connect(runtime, source, member, clientKey, node -> node.layer() != Layer.ORDERING);
     }
 
+    /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. Unless it dials as many executors as saving needs, it can read only {@link #atFloor}. */
     public static GranaryClient connect(
             ClientRuntime runtime, DirectorySource source, int member, Signer clientKey, Predicate<NodeId> dialed) {
         Verifier verifier = source.directory().verifier();

@@ -9,6 +9,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.register.LeafRange;
 import granary.protocol.transaction.Transaction;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,8 @@ class GranaryClientTest {
     private static final Signer FARMER = SampleGenesis.signer("farmer");
 
     private final ClientRuntime runtime = new ClientRuntime(1);
-    private final GranaryClient client =
-            GranaryClient.connect(runtime, SampleGenesis.VERIFIER, 0, SampleGenesis.signer("client"), _ -> false);
+    private final GranaryClient client = GranaryClient.connect(
+            runtime, DirectorySource.unstored(SampleGenesis.VERIFIER), 0, SampleGenesis.signer("client"), _ -> false);
     private final Transaction transfer =
             Transaction.signAlone(SampleGenesis.GENESIS, SampleGenesis.transfer(5, List.of(FARMER)), FARMER);
 
@@ -58,8 +59,12 @@ class GranaryClientTest {
     void aClientOnAClosedRuntimeEndsItsCalls() {
         runtime.close();
 
-        var late =
-                GranaryClient.connect(runtime, SampleGenesis.VERIFIER, 0, SampleGenesis.signer("client"), _ -> false);
+        var late = GranaryClient.connect(
+                runtime,
+                DirectorySource.unstored(SampleGenesis.VERIFIER),
+                0,
+                SampleGenesis.signer("client"),
+                _ -> false);
 
         assertThat(late.submit(transfer, Duration.ofDays(1)))
                 .succeedsWithin(Duration.ofSeconds(60))

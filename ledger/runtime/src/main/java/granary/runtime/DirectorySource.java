@@ -28,6 +28,12 @@ public record DirectorySource(Directory directory, Optional<Path> file, List<Add
         return new DirectorySource(directory, Optional.empty(), List.of());
     }
 
+    /** Keeps nothing, so retired keys can fool its client after a restart. It is for tests and benchmarks. */
+    public static DirectorySource unstored(Verifier verifier) {
+        return of(Directory.of(verifier));
+    }
+
+    /** Keeps the handovers and the nodes' addresses in the file {@code directory}, beside the genesis file. */
     public static DirectorySource besideGenesis(Epoch genesis, Path genesisFile) {
         return of(genesis).keptIn(DirectoryFile.beside(genesisFile));
     }

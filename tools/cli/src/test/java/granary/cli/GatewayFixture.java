@@ -12,6 +12,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.disk.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,7 +60,8 @@ abstract class GatewayFixture {
         process = new LocalGateway(dir);
         gateway = callerFor(status);
         runtime = new ClientRuntime(1);
-        client = GranaryClient.connect(runtime, verifier, 0, network.keys().memberClient(0));
+        client = GranaryClient.connect(
+                runtime, DirectorySource.unstored(verifier), 0, network.keys().memberClient(0));
     }
 
     @AfterAll

@@ -26,6 +26,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.OperatorClient;
 import granary.runtime.disk.Folders;
 import granary.testbed.bench.fault.DiskImage;
@@ -94,7 +95,8 @@ class LocalNetworkIT {
                 .json();
         network = LocalNetwork.open(dir);
         runtime = new ClientRuntime(1);
-        client = GranaryClient.connect(runtime, verifier(), 0, network.keys().memberClient(0));
+        client = GranaryClient.connect(
+                runtime, DirectorySource.unstored(verifier()), 0, network.keys().memberClient(0));
     }
 
     @BeforeEach
@@ -149,8 +151,8 @@ class LocalNetworkIT {
                 .containsOnly("stopped");
         granary("up", "--json").json();
 
-        try (var newcomer =
-                GranaryClient.connect(runtime, verifier(), 0, network.keys().memberClient(0))) {
+        try (var newcomer = GranaryClient.connect(
+                runtime, DirectorySource.unstored(verifier()), 0, network.keys().memberClient(0))) {
             var again = new HashMap<Transaction, CompletableFuture<Answer>>();
             sent.keySet().forEach(transfer -> again.put(transfer, newcomer.submit(transfer, TIMEOUT)));
             sent.forEach((transfer, first) ->

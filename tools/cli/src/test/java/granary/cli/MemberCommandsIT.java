@@ -25,6 +25,7 @@ import granary.protocol.state.Attestation;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 import granary.runtime.NodeHost;
 import java.io.IOException;
@@ -210,7 +211,10 @@ class MemberCommandsIT {
         var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
         try (var runtime = new ClientRuntime(1);
                 var client = GranaryClient.connect(
-                        runtime, verifier, 0, network.keys().memberClient(0))) {
+                        runtime,
+                        DirectorySource.unstored(verifier),
+                        0,
+                        network.keys().memberClient(0))) {
             List<Account> accounts =
                     client.wholeState(TIMEOUT).join().accounts().toList();
 

@@ -28,6 +28,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.NodeHost;
 import granary.runtime.disk.Folders;
 import granary.testbed.byzantine.ordering.ForkingOrdering;
@@ -236,7 +237,11 @@ class OrderingFailuresIT {
     }
 
     private GranaryClient clientOf(int member) {
-        return GranaryClient.connect(runtime, verifier, member, network.keys().memberClient(member));
+        return GranaryClient.connect(
+                runtime,
+                DirectorySource.unstored(verifier),
+                member,
+                network.keys().memberClient(member));
     }
 
     private Transaction transfer(long from, long to, long amount) {

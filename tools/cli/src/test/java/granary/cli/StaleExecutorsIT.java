@@ -94,7 +94,11 @@ class StaleExecutorsIT {
         var verifier = new Verifier(network.genesis(), Ed25519.SCHEME);
         try (var runtime = new ClientRuntime(1)) {
             var client = GranaryClient.connect(
-                            runtime, verifier, 0, network.keys().memberClient(0), liar::equals)
+                            runtime,
+                            DirectorySource.unstored(verifier),
+                            0,
+                            network.keys().memberClient(0),
+                            liar::equals)
                     .atFloor();
             long height;
             do {

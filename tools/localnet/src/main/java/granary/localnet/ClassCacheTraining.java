@@ -16,6 +16,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.NodeFiles;
 import granary.runtime.NodeHost;
 import granary.runtime.NodeProcess;
@@ -93,7 +94,10 @@ public final class ClassCacheTraining {
         var random = new SecureRandom();
         try (var runtime = new ClientRuntime(1);
                 var client = GranaryClient.connect(
-                        runtime, verifier, MEMBER, network.keys().memberClient(MEMBER))) {
+                        runtime,
+                        DirectorySource.unstored(verifier),
+                        MEMBER,
+                        network.keys().memberClient(MEMBER))) {
             for (int round = 0; round < ROUNDS; round++) {
                 IntStream.rangeClosed(1, TRANSFERS_PER_ROUND)
                         .mapToObj(payee -> TransactionBody.transfer(

@@ -4837,7 +4837,7 @@ var Floor = class {
     const ends = Array.from({ length: inEpoch }, (_, ended) => this.genesis.epochAt(ended + 1).opening.height);
     if (this.#loaded.inEpoch !== inEpoch) this.#loaded = { height: 0, inEpoch };
     const loaded = this.#loaded;
-    const stored = checkedHeight(await this.store?.load(ends) ?? 0);
+    const stored = checkedHeight(await this.store.load(ends));
     loaded.height = Math.max(loaded.height, stored);
     return Math.max(
       loaded.height,
@@ -4853,7 +4853,7 @@ var Floor = class {
     seen.height = Math.max(seen.height, checkedHeight(height));
     this.#byEpoch.set(epoch, seen);
     if (height <= seen.keptHeight) return;
-    await this.store?.raise(height, epoch);
+    await this.store.raise(height, epoch);
     seen.keptHeight = Math.max(seen.keptHeight, height);
   }
 };
@@ -4921,32 +4921,19 @@ function keyedAnswerIn(genesis, reply, asked) {
   const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
   holds(isOrdered, "wrong-subject", "the transaction is another payment");
   const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = memberNamedBy(transaction, answer, asked) === member;
-  requirePayersMember(member, asked, isPayers);
+  requirePayersMember(member, asked);
   return { ...answer, transaction, member };
-}
-function memberNamedBy({ body }, answer, { order }) {
-  if (order === void 0 || body.origin !== order.from || answer.status === "expired") return void 0;
-  if (answer.status === "refused" && !usesId(answer.outcome)) return void 0;
-  const signed = order.keys.keys.filter((key) => body.signers.includes(key));
-  return signed.length >= order.keys.threshold ? body.claim?.member : void 0;
 }
 function answerWithoutTransaction(genesis, result, asked) {
   if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
   if (result.voucher === void 0) return void 0;
   if (result.body_hash !== void 0) throw unprovable("it no longer has the key's transaction");
   const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked, false);
+  requirePayersMember(member, asked);
   return { status: "cancelled", member };
 }
-function requirePayersMember(member, asked, isNamedByPayer) {
-  if (asked.member !== void 0) {
-    holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
-  } else if (!isNamedByPayer) {
-    throw unprovable(
-      'the key may have paid, but this client does not know whose keys it means. Give it the option "member"'
-    );
-  }
+function requirePayersMember(member, asked) {
+  holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
 }
 function pays({ body }, { from, to, amount, reference = "" }) {
   const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
@@ -5015,6 +5002,39 @@ function absenceIn(genesis, number, reply) {
   return { ...read, value: void 0 };
 }
 
+// src/gateway/store.ts
+var NO_STORE = {
+  load: () => 0,
+  raise: () => {
+  },
+  loadHandovers: () => [],
+  keepHandovers: () => {
+  }
+};
+var StoredHandovers = class {
+  constructor(genesis, store) {
+    this.genesis = genesis;
+    this.store = store;
+  }
+  genesis;
+  store;
+  #isLoaded = false;
+  #lastKept;
+  async load() {
+    if (this.#isLoaded) return;
+    const kept = await this.store.loadHandovers();
+    this.genesis.learn(kept);
+    this.#lastKept ??= kept.at(-1);
+    this.#isLoaded = true;
+  }
+  async keep() {
+    const last = this.genesis.epoch.handover;
+    if (last === this.#lastKept) return;
+    await this.store.keepHandovers(this.genesis.handovers);
+    this.#lastKept = last;
+  }
+};
+
 // src/gateway/client.ts
 var USUAL_TIMEOUT_MILLIS = 3e4;
 var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
@@ -5027,18 +5047,22 @@ var GranaryClient = class {
   #now;
   #orderersTime;
   #payers = /* @__PURE__ */ new Map();
+  #handovers;
   #member;
   #mayLackHandover = false;
   constructor(options) {
+    wellFormed(options.store?.keepHandovers !== void 0, "a client needs a store, such as folderStore('granary')");
     this.genesis = options.genesis;
     this.#link = new Link(options.gateway, options.fetch, options.token);
-    this.#floor = new Floor(this.genesis, options.floor);
+    this.#floor = new Floor(this.genesis, options.store);
+    this.#handovers = new StoredHandovers(this.genesis, options.store);
     this.#now = options.now ?? Date.now;
     this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
     this.#member = options.member;
   }
   /** The highest height that this client, or one that shares its store, has seen saved or read. */
-  floor() {
+  async floor() {
+    await this.#handovers.load();
     return this.#floor.height();
   }
   /** Makes later reads reflect a height that was seen elsewhere, such as in a receipt that the payer sent. */
@@ -5068,8 +5092,9 @@ var GranaryClient = class {
   async transfer(key, order, options) {
     wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
     for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    const answer = await this.#keyed(options, async (signal) => {
-      const { scale: scale2, keys } = await this.#payer(order.from, { ...options, signal });
+    const member = this.#requireMember();
+    return this.#keyed(options, async (signal) => {
+      const { scale: scale2 } = await this.#payer(order.from, { ...options, signal });
       const amount = formatAmount(order.amount, scale2);
       const { from, to, reference } = order;
       return {
@@ -5077,22 +5102,18 @@ var GranaryClient = class {
         path: "/v1/transfers?voucher=true",
         headers: { "Idempotency-Key": JSON.stringify(key) },
         body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } })
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member, order })
       };
     });
-    if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
-    return answer;
   }
-  /**
-   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
-   * A used key is `unknown` too, with no such status, until the client knows its `member`.
-   */
-  keyOutcome(key, options) {
+  /** Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404. */
+  async keyOutcome(key, options) {
+    const member = this.#requireMember();
     return this.#keyed(options, async () => ({
       about: `payment key ${key}`,
       // In a path, the keys "." and ".." would name a folder, however they were encoded.
       path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member })
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member })
     }));
   }
   /** The value is undefined if it is proven that there is no such account. */
@@ -5185,8 +5206,21 @@ var GranaryClient = class {
     await this.#floor.raiseToProven(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
   }
-  #ask(question, deadline) {
-    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  /** Any member's customer can use up a key of the same name there, so an outcome means nothing without its member. */
+  #requireMember() {
+    wellFormed(
+      this.#member !== void 0,
+      `a payment key needs the option "member": the number of the gateway's member`
+    );
+    return this.#member;
+  }
+  async #ask(question, deadline) {
+    await this.#handovers.load();
+    try {
+      return await askAcrossEpochs(this.#link, this.genesis, question, deadline);
+    } finally {
+      await this.#handovers.keep();
+    }
   }
   /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
   #askAtFloor(request, believeAt, options) {
@@ -5197,7 +5231,7 @@ var GranaryClient = class {
           if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
         });
       }
-      const floor = await this.#floor.height();
+      const floor = await this.floor();
       const path = `${request.path}${request.path.includes("?") ? "&" : "?"}floor=${floor}`;
       try {
         return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
@@ -5240,16 +5274,16 @@ var GranaryClient = class {
       return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
     }
   }
-  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
+  /** Within an epoch a payer's scale never changes. */
   async #payer(number, options) {
     const known = this.#payers.get(number);
     const readIn = this.genesis.epoch;
-    if (known?.readIn === readIn && this.#member !== void 0) return known;
+    if (known?.readIn === readIn) return known;
     const { value: account } = await this.account(number, options);
     const asset = account && (await this.asset(account.asset, options)).value;
     wellFormed(account !== void 0 && asset !== void 0, `there is no account ${number}`);
     if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
+    const payer = { scale: asset.goods.scale, readIn };
     this.#payers.set(number, payer);
     return payer;
   }
@@ -5783,6 +5817,7 @@ export {
   GranaryClient,
   GranaryError,
   MalformedError,
+  NO_STORE,
   NoAnswerError,
   ProofError,
   ReleaseTooOldError,

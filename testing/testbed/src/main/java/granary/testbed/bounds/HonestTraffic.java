@@ -15,6 +15,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import granary.runtime.KeyFile;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -68,7 +69,8 @@ public final class HonestTraffic {
         this.token = token;
         genesis = verifier.genesis();
         clients = IntStream.range(0, MEMBERS)
-                .mapToObj(member -> GranaryClient.connect(runtime, verifier, member, keys.memberClient(member)))
+                .mapToObj(member -> GranaryClient.connect(
+                        runtime, DirectorySource.unstored(verifier), member, keys.memberClient(member)))
                 .toList();
         payers = IntStream.range(0, MEMBERS).mapToObj(keys::account).toList();
     }

@@ -18,6 +18,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.verify.Verifier;
 import granary.runtime.ClientRuntime;
+import granary.runtime.DirectorySource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,8 +58,8 @@ final class RegisterFiller {
         IntStream.range(0, verifier.genesis().members().size())
                 .mapToObj(member -> CompletableFuture.runAsync(
                         () -> {
-                            try (var client =
-                                    GranaryClient.connect(runtime, verifier, member, keys.memberClient(member))) {
+                            try (var client = GranaryClient.connect(
+                                    runtime, DirectorySource.unstored(verifier), member, keys.memberClient(member))) {
                                 new RegisterFiller(verifier.genesis(), member, client, keys).fill();
                             }
                         },

@@ -1,6 +1,6 @@
 /** Asking the gateway that served this page. */
 
-import { Genesis, GranaryClient } from '../granary.js';
+import { Genesis, GranaryClient, NO_STORE } from '../granary.js';
 
 const PATIENCE_MILLIS = 40_000;
 
@@ -63,5 +63,6 @@ export async function presentGenesis() {
 
 async function open() {
   const genesis = Genesis.parse(await (await get('v1/genesis')).text());
-  return { genesis, client: new GranaryClient({ genesis, gateway: location.origin, fetch: send }) };
+  // The page itself comes from the gateway, so stored handovers would not guard it against that gateway.
+  return { genesis, client: new GranaryClient({ genesis, gateway: location.origin, fetch: send, store: NO_STORE }) };
 }
