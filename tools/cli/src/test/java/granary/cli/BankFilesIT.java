@@ -9,6 +9,8 @@ import granary.cli.terminal.ExitCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -268,6 +270,34 @@ class BankFilesIT extends GatewayFixture {
         assertThat(received.all("//AddtlNtryInf")).isEqualTo(received.all("//Ustrd"));
         assertThat(received.all("//Ustrd")).containsExactly("Blé & <orge>", "é".repeat(66) + "+", "no ? XML");
         assertThat(received.all("//DbtrAcct/Id/Othr/Id")).hasSize(4).containsOnly(Long.toString(payer));
+    }
+
+    /** B2730. At any moment, one of these two offsets has another date than UTC. */
+    @Test
+    void aStatementHasItsDaysInTheOffsetOfItsPeriod() throws IOException {
+        pay(paying("zoned", payer, List.of(new Payment("Z-1", payee, "1"))));
+
+        for (ZoneOffset offset : List.of(ZoneOffset.ofHours(-12), ZoneOffset.ofHours(12))) {
+            String from = "2020-01-01T00:00:00" + offset;
+            terminal.run("statement %d --from %s --out ~/zoned.xml", payee, from)
+                    .done();
+            String served = gateway.get("/v1/accounts/%d/statement?format=camt.053&from=%s"
+                            .formatted(payee, from.replace("+", "%2B")))
+                    .text();
+
+            for (String xml : List.of(served, Files.readString(network.dir().resolve("zoned.xml")))) {
+                BankMessage statement = BankMessage.of(xml);
+                List<String> days = statement.all("//AccptncDtTm | //ToDtTm").stream()
+                        .map(time -> OffsetDateTime.parse(time)
+                                .withOffsetSameInstant(offset)
+                                .toLocalDate()
+                                .toString())
+                        .toList();
+                assertThat(statement.all("//Bal[.//Cd='CLBD']/Dt/Dt | //BookgDt/Dt"))
+                        .hasSize(2)
+                        .isEqualTo(days);
+            }
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import granary.protocol.statement.AccountStatement;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -30,20 +31,26 @@ public final class Camt053 implements XmlDocument {
     private final String currency;
     private final int scale;
     private final List<Entry> booked;
+    private final StatementZone zone;
+    private final OffsetDateTime end;
     private final String heading;
 
     /** A block's entries share their time, which costs more to format than all the rest of one. */
     private record Moment(long millis, String time, String day) {
-        static Moment of(long millis) {
-            OffsetDateTime time = MessageWriter.time(millis);
+        static Moment of(OffsetDateTime time) {
             // The standard also allows a time for a day, which some importers cannot read.
-            return new Moment(millis, TIME.format(time), "<Dt>" + time.toLocalDate() + "</Dt>");
+            return new Moment(
+                    time.toInstant().toEpochMilli(), TIME.format(time), "<Dt>" + time.toLocalDate() + "</Dt>");
         }
     }
 
-    private Camt053(AccountStatement statement, Epoch epoch, IbanTable ibans, long nowMillis) {
+    private Camt053(AccountStatement statement, Epoch epoch, IbanTable ibans, StatementZone zone, long nowMillis) {
         this.statement = statement;
         this.ibans = ibans;
+        this.zone = zone;
+        // The standard's period includes its last moment.
+        end = Instant.ofEpochMilli(Math.max(statement.fromMillis(), statement.toMillis() - 1))
+                .atOffset(zone.atEnd());
         currency = CurrencyCodes.of(statement.assetId());
         scale = statement.scale();
         booked =
@@ -53,24 +60,32 @@ public final class Camt053 implements XmlDocument {
     }
 
     /** Throws a {@link TradeException} if an amount has more digits than the standard allows, since nothing is rounded. */
-    public static XmlDocument of(AccountStatement statement, Epoch epoch, IbanTable ibans, long nowMillis) {
+    public static XmlDocument of(
+            AccountStatement statement, Epoch epoch, IbanTable ibans, StatementZone zone, long nowMillis) {
         // An error can be reported only before the document has begun.
         var _ = ibans.ibanOf(statement.account().number());
         statement.entries().forEach(entry -> ibans.ibanOf(entry.counterparty()));
-        return new Camt053(statement, epoch, ibans, nowMillis);
+        return new Camt053(statement, epoch, ibans, zone, nowMillis);
     }
 
     /** Each entry is one line, since indentation would be over half of the file. */
     @Override
     public void writeTo(Writer out) throws IOException {
         out.write(heading);
-        Moment moment = Moment.of(0);
+        Moment moment = momentAt(0);
         for (Entry entry : booked) {
-            moment = moment.millis == entry.timeMillis() ? moment : Moment.of(entry.timeMillis());
+            moment = moment.millis == entry.timeMillis() ? moment : momentAt(entry.timeMillis());
             out.write(entry(entry, moment));
         }
         out.write("</Stmt>\n</BkToCstmrStmt>\n</Document>\n");
         out.flush();
+    }
+
+    /** If the clocks were put back during the period, its first offset would date its last hour on the next day. */
+    private Moment momentAt(long millis) {
+        OffsetDateTime time = Instant.ofEpochMilli(millis).atOffset(zone.atStart());
+        return Moment.of(
+                time.toLocalDate().isAfter(end.toLocalDate()) ? time.withOffsetSameInstant(zone.atEnd()) : time);
     }
 
     private String heading(Epoch epoch, long nowMillis) {
@@ -79,10 +94,9 @@ public final class Camt053 implements XmlDocument {
                 .i64(statement.number())
                 .i64(statement.fromMillis())
                 .i64(statement.toMillis()));
-        String created = element("CreDtTm", Moment.of(nowMillis).time);
-        Moment first = Moment.of(statement.fromMillis());
-        // The standard's period includes its last moment.
-        Moment last = Moment.of(Math.max(statement.fromMillis(), statement.toMillis() - 1));
+        String created = element("CreDtTm", Moment.of(MessageWriter.time(nowMillis)).time);
+        Moment first = momentAt(statement.fromMillis());
+        Moment last = Moment.of(end);
         AccountStatement.Position opening = statement.opening();
         AccountStatement.Position closing = statement.closing();
         return String.join(

@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.backoffice.iso20022.Camt053;
 import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.StatementZone;
 import granary.client.FeedPosition;
 import granary.client.answer.AccountReading;
 import granary.client.answer.StatementAnswer;
@@ -159,7 +160,8 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         }
         AccountStatement statement = statement(call, number, fromMillis, toMillis);
         if (format.equals("camt.053")) {
-            call.streamXml(Camt053.of(statement, services.epoch(), ibans.get(), System.currentTimeMillis()));
+            StatementZone zone = StatementZone.of(call.query("from"), call.query("to"));
+            call.streamXml(Camt053.of(statement, services.epoch(), ibans.get(), zone, System.currentTimeMillis()));
             return;
         }
         var file = new StatementFile(statement);

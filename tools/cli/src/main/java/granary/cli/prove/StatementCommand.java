@@ -2,6 +2,7 @@ package granary.cli.prove;
 
 import granary.backoffice.iso20022.Camt053;
 import granary.backoffice.iso20022.IbanTable;
+import granary.backoffice.iso20022.StatementZone;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
@@ -23,6 +24,7 @@ import granary.runtime.disk.AtomicFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -132,8 +134,9 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         boolean camt = hasSuffix(path, ".xml");
         if (camt) {
             IbanTable ibans = IbanTable.read(common.dir().resolve(IbanTable.FILE));
+            StatementZone zone = StatementZone.of(Optional.ofNullable(from), Optional.ofNullable(to));
             UserFiles.writeOrFail(
-                    path, Camt053.of(file.statement(), known, ibans, System.currentTimeMillis())::writeTo);
+                    path, Camt053.of(file.statement(), known, ibans, zone, System.currentTimeMillis())::writeTo);
         } else {
             UserFiles.writeOrFail(path, textOf(file, known, hasSuffix(path, ".csv")));
         }
