@@ -594,6 +594,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` names the retired key | fixed |
 | [B2647](B2647-a-losing-follower-exited-in-a-restore.md) | A follower that had lost every race exited during a restore | fixed |
 | [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
+| [B2703](B2703-a-bulk-with-an-unknown-payee-was-paid.md) | A bulk with a payee that does not exist paid its other rows | fixed |
 | [B2711](B2711-a-mistyped-option-may-have-paid.md) | `pay` with a mistyped option said that it may have paid | fixed |
 | [B2730](B2730-a-chicago-evening-was-booked-next-day.md) | A `camt.053` booked a Chicago evening on the next day | fixed |
 
