@@ -46,6 +46,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -65,11 +66,15 @@ public final class Loopback implements AutoCloseable {
     private OperatorClient operator;
 
     public Loopback(Path dir) {
-        this(dir, _ -> 0);
+        this(dir, UnaryOperator.identity());
+    }
+
+    public Loopback(Path dir, UnaryOperator<Genesis> change) {
+        this(dir, change, _ -> 0);
     }
 
     /** @param ownerOf gives the member that has the seat with that index, in each layer */
-    public Loopback(Path dir, IntUnaryOperator ownerOf) {
+    public Loopback(Path dir, UnaryOperator<Genesis> change, IntUnaryOperator ownerOf) {
         this.dir = dir;
         var members = List.of(
                 new Member("first", member(0).publicKey()),
@@ -77,7 +82,8 @@ public final class Loopback implements AutoCloseable {
         var committees = Stream.of(Layer.values())
                 .map(layer -> committee(layer, ownerOf))
                 .toList();
-        genesis = new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccountsDigest(1, Hash.ZERO));
+        genesis = change.apply(
+                new Genesis("test", 0, Timing.STANDARD, members, committees, new OpeningAccountsDigest(1, Hash.ZERO)));
     }
 
     public static Signer key(Object name) {

@@ -23,7 +23,7 @@ class ReachabilityTest {
 
     @Test
     void aNodeIsReadyOnlyOnceAnotherMemberHasReachedIt(@TempDir Path dir) throws IOException {
-        try (var net = new Loopback(dir, seat -> seat % 2);
+        try (var net = new Loopback(dir, genesis -> genesis, seat -> seat % 2);
                 var http = HttpClient.newHttpClient()) {
             net.start(NodeId.ordering(1));
             net.start(NodeId.ordering(3));
