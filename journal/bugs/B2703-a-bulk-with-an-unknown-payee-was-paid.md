@@ -21,4 +21,4 @@ The cache of accounts' assets would have spared most of the reads, but it cannot
 ## Tests
 
 In `UnpaidAnswersIT`, `noTransferOfABulkIsSentIfOneCanNeverSettle` and `aBulkThatHasBegunIsFinishedThoughAPayeeHasBeenClosedSince`. The nemesis tries two such bulks in every run.
-Two tests of `GatewayIT` had used such rows to get a refusal, and now use a lack of funds. The last row of `InterbankIT.aBegunBulkWithFourRoutesEndsWhatOneCannotCarry` now pays within its own bank.
+Three tests of `GatewayIT` and `GatewayKeysIT` had used such rows to get a refusal, and now use a lack of funds. The last row of `InterbankIT.aBegunBulkWithFourRoutesEndsWhatOneCannotCarry` now pays within its own bank.

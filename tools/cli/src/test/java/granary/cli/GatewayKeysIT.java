@@ -61,7 +61,7 @@ class GatewayKeysIT extends GatewayFixture {
     @Test
     void aRefusalAndABulkAreFoundToo() {
         gateway.signed(TRANSFERS, "dear", transfer(12, 13, "9000000")).join().problem("refused:insufficient-funds");
-        JsonNode paid = gateway.signed(BULK, "mixed", bulk(2, place -> transfer(12, 12 + place, "1")))
+        JsonNode paid = gateway.signed(BULK, "mixed", bulk(2, place -> transfer(12, 13, place == 0 ? "9000000" : "1")))
                 .join()
                 .ok();
 
