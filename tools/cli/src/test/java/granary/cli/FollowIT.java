@@ -510,6 +510,8 @@ class FollowIT extends GatewayFixture {
 
         terminal.run(catchUp, own).done();
         terminal.run(catchUp, own + "?sslmode=require").wasBadInput("does not support SSL");
+        // This address is not a loopback one, and yet leads to this machine.
+        terminal.run(catchUp, own.replace("127.0.0.1", "0.0.0.0")).wasBadInput("does not support SSL");
         terminal.run(catchUp, own + "?connect_timeout=soon").wasBadInput("connectTimeout");
         assertThat(terminal.run(catchUp, "twice " + own + "?password=hidden").err())
                 .contains("Unmatched")
