@@ -32,7 +32,7 @@ import {
 test('a client and its gateway follow the handover, and an old payment is proven again', async () => {
   const founding = genesis.withHandovers([]);
   const token = await readFile(join(DIR, 'gateway/token'), 'utf8');
-  const client = new GranaryClient({ store: NO_STORE, genesis, gateway, token });
+  const client = new GranaryClient({ store: NO_STORE, genesis, gateway, token, member: 44 });
   const pay = async () => {
     const answer = await client.transfer('before-the-boundary', { from: 621n, to: 622n, amount: 9n }, PATIENTLY);
     assert.ok(answer.status === 'settled', 'cause' in answer ? answer.cause.message : answer.status);
