@@ -29,6 +29,7 @@ A link that is busy both ways carries no signal. One that is busy one way carrie
 One timer serves all of a node's links, and time is counted in its ticks, so a node that was paused blames nobody.
 
 The signals are not messages, since 0.4.0 would blame their sender. The ends agree on them by a second name in ALPN, and fall back to the old name.
+A small network of 0.4.0 ran for three minutes with five of its nodes on this code, and none of those logged a warning. Behind a proxy that lost its uplink, a gateway paid again after 24 s. The idle cost at full size has not been measured.
 
 ## Knowing that others reach a node
 
