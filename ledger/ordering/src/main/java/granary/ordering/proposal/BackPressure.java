@@ -16,11 +16,26 @@ import granary.protocol.port.Clock;
  * and a leader assumes less of execution's progress than its voters will.
  */
 public final class BackPressure {
+    /** Traffic beyond the reservations may always make execution's queue this heavy, so that it can get going. */
+    private static final int LEAST_EXCESS_WINDOW = 4096;
+
+    /**
+     * Such traffic may also add what execution has lately run in this many message delays. So it holds others up for about as long on slow
+     * executors as on fast ones, and it grows no faster than execution shows that it can follow.
+     */
+    private static final int EXCESS_QUEUE_DELAYS = 3;
+
+    private final long leastExcessWindow;
+    private final long excessQueueMillis;
     private final ExecutorProgress progress;
+    private final ExecutionRate rate;
     private final OrderedWeights ordered;
 
     public BackPressure(Epoch epoch, Clock clock, FinalizedChain chain) {
         progress = new ExecutorProgress(epoch.execution(), clock);
+        leastExcessWindow = epoch.capacity().scaled(LEAST_EXCESS_WINDOW);
+        excessQueueMillis = EXCESS_QUEUE_DELAYS * epoch.timing().delayMillis();
+        rate = new ExecutionRate(progress);
         ordered = new OrderedWeights(epoch.capacity(), chain);
     }
 
@@ -30,6 +45,7 @@ public final class BackPressure {
 
     public void onFinal(Block block) {
         ordered.onFinal(block);
+        rate.onFinal(block);
     }
 
     /**
@@ -43,10 +59,11 @@ public final class BackPressure {
                 : cautiousQueue(tip, view);
     }
 
-    /** Returns the weight that a leader may add if it draws on the spare. */
-    long spareRoom(Ancestry.Known tip, long view) {
-        return (mayHope(tip, view) ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip, view))
-                .spareRoom();
+    SpareRoom spareRoom(Ancestry.Known tip, long view) {
+        UnexecutedWeight queue =
+                mayHope(tip, view) ? queueAbove(progress.heightKnownToAll(), tip) : cautiousQueue(tip, view);
+        long excessWindow = leastExcessWindow + rate.weightPerSecond() * excessQueueMillis / 1000;
+        return new SpareRoom(queue.spareRoom(), Math.min(queue.spareRoom(), excessWindow - queue.weight()));
     }
 
     /**

@@ -86,7 +86,7 @@ final class BatchSelection {
     private final int firstShareBytes;
     private final List<Waiting> lanes;
     private final UnexecutedWeight queue;
-    private final long spareRoom;
+    private final SpareRoom spareRoom;
 
     /** The queue and the spare room come from {@link BackPressure}. */
     BatchSelection(
@@ -97,7 +97,7 @@ final class BatchSelection {
             Set<Principal> flooding,
             LaneUsage usage,
             UnexecutedWeight queue,
-            long spareRoom) {
+            SpareRoom spareRoom) {
         this.queue = queue;
         this.spareRoom = spareRoom;
         this.budget = budget;
@@ -174,7 +174,8 @@ final class BatchSelection {
     }
 
     private boolean fitsSpare(BatchHeader batch) {
-        return budget.allows(batch) && budget.weight() + batch.weight() <= spareRoom;
+        long room = queue.isShortcutOfReserved(batch) ? spareRoom.forShortcuts() : spareRoom.forExcess();
+        return budget.allows(batch) && budget.weight() + batch.weight() <= room;
     }
 
     /**

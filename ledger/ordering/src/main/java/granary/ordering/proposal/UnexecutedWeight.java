@@ -5,6 +5,7 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockBudget;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import java.util.HashMap;
 import java.util.Map;
@@ -63,6 +64,16 @@ final class UnexecutedWeight {
         for (int member = 0; member < capacity.reservations().size(); member++) {
             add(new MemberId(member), sharedWindow);
         }
+    }
+
+    long weight() {
+        return weight;
+    }
+
+    /** Whether the batch is in a storage node's lane, and leaves that no more in the queue than its members reserve for a second. */
+    boolean isShortcutOfReserved(BatchHeader batch) {
+        return batch.disperser() instanceof NodeId node
+                && laneWeights.getOrDefault(node, 0L) + batch.weight() <= capacity.reservedThrough(node.index());
     }
 
     long spareRoom() {

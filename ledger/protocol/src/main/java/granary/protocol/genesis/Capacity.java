@@ -102,6 +102,14 @@ public record Capacity(int perSecond, List<Integer> reservations, List<Integer> 
         return Math.toIntExact((long) standard * Math.max(perSecond, STANDARD_PER_SECOND) / STANDARD_PER_SECOND);
     }
 
+    /** Returns what the members that use this storage node as their disperser have reserved in all. */
+    public int reservedThrough(int disperser) {
+        return IntStream.range(0, dispersers.size())
+                .filter(member -> dispersers.get(member) == disperser)
+                .map(reservations::get)
+                .sum();
+    }
+
     public RecordLimits limitsOf(int member) {
         return limits.get(member);
     }

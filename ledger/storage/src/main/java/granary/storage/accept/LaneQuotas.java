@@ -7,6 +7,7 @@ import granary.protocol.chain.ChainSegment;
 import granary.protocol.dispersal.Suspension;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.MemberId;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Principal;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.message.StorageMessage;
@@ -19,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,11 +221,10 @@ public final class LaneQuotas {
     }
 
     private static int reservedPerSecond(Epoch epoch, Principal lane) {
-        return IntStream.range(0, epoch.members().size())
-                .filter(member -> lane.equals(new MemberId(member))
-                        || epoch.disperserOf(member).filter(lane::equals).isPresent())
-                .map(epoch.capacity().reservations()::get)
-                .sum();
+        return switch (lane) {
+            case MemberId(int member) -> epoch.capacity().reservations().get(member);
+            case NodeId node -> epoch.capacity().reservedThrough(node.index());
+        };
     }
 
     /** A batch that was cut because it was full is never thin, even if its transactions are the largest. */
