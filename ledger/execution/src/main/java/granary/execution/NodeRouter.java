@@ -35,7 +35,7 @@ record NodeRouter(
         Supplier<Optional<Replica>> replica) {
     void route(Peer sender, Message message) {
         switch (sender) {
-            case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
+            case Guest leaver when message instanceof StorageMessage.PiecesAnswer pieces -> onPieces(leaver, pieces);
             case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
             case Guest newcomer when message instanceof StorageMessage.SealRequest -> sendSeal(newcomer);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
@@ -88,12 +88,12 @@ record NodeRouter(
             }
             case StorageMessage.SealRequest _ -> sendSeal(peer);
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
-            case StorageMessage.Pieces pieces -> onPieces(peer, pieces);
+            case StorageMessage.PiecesAnswer pieces -> onPieces(peer, pieces);
             default -> host.monitor().unexpected(peer);
         }
     }
 
-    private void onPieces(Peer holder, StorageMessage.Pieces pieces) {
+    private void onPieces(Peer holder, StorageMessage.PiecesAnswer pieces) {
         supply.receive(holder, pieces);
         repair.receive(holder, pieces);
     }

@@ -18,6 +18,7 @@ import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Repairing;
 import granary.protocol.message.StorageMessage.Sealed;
 import granary.protocol.port.Disk;
@@ -104,6 +105,7 @@ public final class StorageNode implements NodeMachine {
         repairer = new PieceRepairer(
                 identity,
                 upkeep.host(),
+                disk,
                 missing,
                 pieceStore.index(),
                 readiness,
@@ -245,7 +247,7 @@ public final class StorageNode implements NodeMachine {
         return new NodeStatus(lacksVolumes ? NodeStatus.State.REFILLING : recent.state(), recent.height(), detail);
     }
 
-    private void onPieces(Peer sender, Pieces pieces) {
+    private void onPieces(Peer sender, PiecesAnswer pieces) {
         repairer.onPieces(sender, pieces);
         volumeRepairer.onPieces(sender, pieces);
     }
@@ -253,9 +255,7 @@ public final class StorageNode implements NodeMachine {
     private void receiveFromNode(NodeId sender, Message message) {
         Layer layer = sender.layer();
         switch (message) {
-            case Pieces pieces when layer == Layer.STORAGE -> onPieces(sender, pieces);
-            case StorageMessage.StripePieces pieces
-            when layer == Layer.STORAGE -> volumeRepairer.onPieces(sender, pieces);
+            case PiecesAnswer pieces when layer == Layer.STORAGE -> onPieces(sender, pieces);
             case ChainMessage.Ancestors blocks
             when layer != Layer.STORAGE -> {
                 retention.onAncestors(sender, blocks);

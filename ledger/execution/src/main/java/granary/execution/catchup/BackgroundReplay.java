@@ -116,7 +116,7 @@ final class BackgroundReplay implements ExecutionQueue.Listener {
         supply.enter(next);
     }
 
-    void receive(Peer holder, StorageMessage.Pieces pieces) {
+    void receive(Peer holder, StorageMessage.PiecesAnswer pieces) {
         supply.receive(holder, pieces);
     }
 

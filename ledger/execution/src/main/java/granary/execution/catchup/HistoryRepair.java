@@ -97,7 +97,7 @@ public final class HistoryRepair {
         }
     }
 
-    public void receive(Peer holder, StorageMessage.Pieces pieces) {
+    public void receive(Peer holder, StorageMessage.PiecesAnswer pieces) {
         if (replay != null) {
             replay.receive(holder, pieces);
         }

@@ -1,5 +1,6 @@
 package granary.execution.supply;
 
+import granary.protocol.genesis.ProtocolVersions;
 import granary.execution.ledger.PackedTransactions;
 import granary.execution.supply.BatchChecker.Checked;
 import granary.execution.supply.BatchChecker.Misforwarded;
@@ -22,14 +23,18 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Host;
 import granary.protocol.request.Priority;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verifier;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches and verifies the transactions of certified batches, and trusts no storage node. Most batches are checked
@@ -37,6 +42,9 @@ import java.util.SortedMap;
  * Forwarded pieces are kept until their batch has a verdict, so that a forgery among them costs no round trip.
  */
 final class BatchFetcher implements EarlyFetcher.Owner {
+    /** The batches of a block this old are fetched together, since no forwarded piece of them is still on its way. */
+    private static final long MISSED_MILLIS = 1000;
+
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
@@ -98,8 +106,16 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** The caller has checked the certificate that these batches come from. */
-    List<BatchDelivery> deliver(List<CertifiedBatch> batches) {
-        List<BatchDelivery> deliveries = batches.stream().map(this::deliver).toList();
+    List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
+        boolean inBulk =
+                epoch.version() >= ProtocolVersions.THIRD && host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
+        var missed = new ArrayList<CertifiedBatch>();
+        List<BatchDelivery> deliveries = batches.stream()
+                .map(batch -> deliver(batch, inBulk ? missed : null))
+                .toList();
+        if (!missed.isEmpty()) {
+            fetcher.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
+        }
         checker.dispatch();
         return deliveries;
     }
@@ -111,12 +127,12 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     void abandonAll() {
-        awaited.keySet().forEach(fetcher::cancel);
+        fetcher.cancelAll();
         awaited.clear();
         checker.forgetOrdered();
     }
 
-    void receive(Peer holder, Pieces answer) {
+    void receive(Peer holder, PiecesAnswer answer) {
         fetcher.receive(holder, answer);
         earlyFetcher.receive(holder, answer);
         checker.dispatch();
@@ -152,7 +168,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         }
     }
 
-    private BatchDelivery deliver(CertifiedBatch certified) {
+    /** A batch of which no piece is at hand is only added to {@code missed}, if there is such a list. */
+    private BatchDelivery deliver(CertifiedBatch certified, @Nullable List<CertifiedBatch> missed) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -168,7 +185,12 @@ final class BatchFetcher implements EarlyFetcher.Owner {
             if (unbegun != null || early == null || early.lacksPieces) {
                 earlyFetcher.cancel(batch);
                 host.monitor().count("batches_not_prefetched", 1);
-                checkOrFetch(delivery, certified, unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces());
+                SortedMap<NodeId, Piece> atHand = unbegun == null ? forwarded.copyOf(batch) : unbegun.pieces();
+                if (missed != null && atHand.isEmpty()) {
+                    missed.add(certified);
+                } else {
+                    checkOrFetch(delivery, certified, atHand);
+                }
             }
         }
         return delivery;
@@ -191,6 +213,13 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         atHand.putAll(fromCheck);
         fetcher.fetch(
                 certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
+    }
+
+    private void onFetched(FetchedBatch batch) {
+        BatchDelivery delivery = awaited.get(batch.signed().header().id());
+        if (delivery != null) {
+            checker.add(new Ordered(delivery, batch.signed(), batch.pieces()));
+        }
     }
 
     private void onChecked(List<Checked> verdicts) {

@@ -12,7 +12,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Principal;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.port.Host;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
@@ -100,7 +100,7 @@ final class EarlyFetcher {
         step();
     }
 
-    void receive(Peer holder, Pieces answer) {
+    void receive(Peer holder, PiecesAnswer answer) {
         fetcher.receive(holder, answer);
     }
 

@@ -113,7 +113,7 @@ public final class ExecutionQueue {
         notarizedBlocks.receive(verifier, orderer, notarized);
     }
 
-    public void receive(Peer holder, StorageMessage.Pieces pieces) {
+    public void receive(Peer holder, StorageMessage.PiecesAnswer pieces) {
         batches.receive(holder, pieces);
     }
 
@@ -182,7 +182,7 @@ public final class ExecutionQueue {
         StorageVerifier ofBlock = verifier.at(block.header().epoch()).storage();
         host.workers().run(() -> ofBlock.certificate(block.certificate()), verdict -> {
             if (started.contains(next)) {
-                next.deliveries = batches.deliver(certifiedIn(block, verdict));
+                next.deliveries = batches.deliver(block.header(), certifiedIn(block, verdict));
                 listener.batchChecked();
             }
         });

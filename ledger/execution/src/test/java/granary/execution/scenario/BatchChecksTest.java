@@ -111,7 +111,7 @@ class BatchChecksTest {
     void forwardedBatchIsCheckedBeforeItIsOrdered() {
         SignedHeader batch = layer.disperse(sound);
         forward(batch);
-        world.links().drop(envelope -> envelope.carries(StorageMessage.Pieces.class));
+        world.links().drop(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class));
 
         long height = layer.order(List.of(batch), List.of(sound)).height();
 
@@ -365,7 +365,8 @@ class BatchChecksTest {
 
     private List<Hash> requestedBatches() {
         return chain.storage().stream()
-                .flatMap(node -> node.received(StorageMessage.PieceRequest.class).stream())
+                .flatMap(node -> node.received(StorageMessage.PiecesQuery.class).stream())
+                .flatMap(query -> query.batches().stream())
                 .map(StorageMessage.PieceRequest::batch)
                 .toList();
     }

@@ -139,7 +139,7 @@ class CatchUpTest {
     void nodeThatKeepsPaceSomeBlocksBehindStillGetsItsOlderResults() {
         runUnderLoad(LONG_HISTORY_MILLIS);
         world.links().rewrite(envelope -> {
-            if (envelope.to().equals(stateSyncClient) && envelope.message() instanceof StorageMessage.Pieces) {
+            if (envelope.to().equals(stateSyncClient) && envelope.message() instanceof StorageMessage.PiecesAnswer) {
                 world.after(5 * ExecutionLayer.BLOCK_MILLIS, () -> world.links().inject(envelope));
                 return null;
             }
@@ -304,7 +304,7 @@ class CatchUpTest {
         runUnderLoad(3000);
         SimNetwork.Rule noPieces = world.links()
                 .drop(envelope ->
-                        envelope.to().equals(stateSyncClient) && envelope.carries(StorageMessage.Pieces.class));
+                        envelope.to().equals(stateSyncClient) && envelope.carries(StorageMessage.PiecesAnswer.class));
 
         world.allowWaitsOf(12_000);
         world.runUntil(() -> stateSyncClient.monitor().metric("snapshot.adopted") > 0);
@@ -348,7 +348,7 @@ class CatchUpTest {
         layer.setOrdering(false);
         SimNetwork.Rule slowReplay = world.links()
                 .hold(envelope ->
-                        envelope.to().equals(stateSyncClient) && envelope.carries(StorageMessage.Pieces.class));
+                        envelope.to().equals(stateSyncClient) && envelope.carries(StorageMessage.PiecesAnswer.class));
         SimNetwork.Rule slowSnapshot = world.links()
                 .hold(envelope -> envelope.message() instanceof ExecutionMessage.ChunkRequest request
                         && request.wanted() instanceof ChunkQuery.Page);

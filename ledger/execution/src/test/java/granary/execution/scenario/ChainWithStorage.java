@@ -119,11 +119,11 @@ final class ChainWithStorage extends ScriptedChain {
 
     private void playStorage(NodeId id) {
         ScriptedMachine node = world.scripted(id);
-        node.on(StorageMessage.PieceRequest.class, (asker, request) -> {
-            Piece piece = pieceOf(id.index(), request.batch());
-            long delayMillis = request.expiryMillis() < world.wallMillis() ? EXPIRED_BATCH_DELAY_MILLIS : 0;
+        node.on(StorageMessage.PiecesQuery.class, (asker, query) -> {
+            boolean expired = query.batches().getFirst().expiryMillis() < world.wallMillis();
             world.after(
-                    delayMillis, () -> node.send(asker, new StorageMessage.Pieces(request.batch(), List.of(piece))));
+                    expired ? EXPIRED_BATCH_DELAY_MILLIS : 0,
+                    () -> node.sendPieces(asker, query, batch -> List.of(pieceOf(id.index(), batch))));
         });
         storage.add(node);
     }

@@ -89,7 +89,7 @@ class CheckpointFilesTest {
         // Without batches it cannot run the old blocks, and write the file itself.
         SimNetwork.Rule noBatches = aged.world
                 .links()
-                .drop(envelope -> envelope.to().equals(node) && envelope.carries(StorageMessage.Pieces.class));
+                .drop(envelope -> envelope.to().equals(node) && envelope.carries(StorageMessage.PiecesAnswer.class));
         node.wipe();
         aged.awaitMetric(node, "snapshot.adopted", 1);
         noBatches.lift();
@@ -230,7 +230,7 @@ class CheckpointFilesTest {
         layer.executors().forEach(executor -> executor.disk().files().rot(name, -400));
         SimNetwork.Rule noBatches = aged.world
                 .links()
-                .drop(envelope -> envelope.to().equals(node) && envelope.carries(StorageMessage.Pieces.class));
+                .drop(envelope -> envelope.to().equals(node) && envelope.carries(StorageMessage.PiecesAnswer.class));
 
         node.wipe();
         aged.awaitMetric(node, "snapshot.adopted", 1);

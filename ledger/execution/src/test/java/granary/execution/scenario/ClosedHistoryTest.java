@@ -554,7 +554,7 @@ class ClosedHistoryTest {
         List<Name> before = AgedLayer.listed(aged.node, "attestations");
         SimNetwork.Rule noBatches = aged.world
                 .links()
-                .drop(sent -> sent.to().equals(aged.node) && sent.carries(StorageMessage.Pieces.class));
+                .drop(sent -> sent.to().equals(aged.node) && sent.carries(StorageMessage.PiecesAnswer.class));
 
         aged.node.rollBack(aged.node.disk().copy().onlyFiles());
         aged.awaitMetric(aged.node, "snapshot.adopted", 1);
@@ -571,9 +571,6 @@ class ClosedHistoryTest {
         List<Hash> batches = LayoutReader.decode(log.get(LogTable.BLOCKS.key(height)), Block::read).batches().stream()
                 .map(BatchHeader::id)
                 .toList();
-        return aged.world
-                .links()
-                .drop(sent ->
-                        sent.message() instanceof StorageMessage.Pieces pieces && batches.contains(pieces.batch()));
+        return aged.world.links().drop(sent -> sent.asksForPiece(wanted -> batches.contains(wanted.batch())));
     }
 }

@@ -89,7 +89,7 @@ class EarlyFetchTest {
 
     @Test
     void aLaneWhoseBatchesCannotBeFetchedIsSoonLeftAlone() {
-        world.links().drop(envelope -> envelope.carries(StorageMessage.Pieces.class));
+        world.links().drop(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class));
         forwardFromHalfOfTheHolders(Stream.generate(() -> layer.disperse(layer.transfer(1, 2, 1)))
                 .limit(60)
                 .toList());
@@ -125,7 +125,7 @@ class EarlyFetchTest {
     }
 
     private void expectItToRunWithoutHolders() {
-        world.links().drop(envelope -> envelope.carries(StorageMessage.Pieces.class));
+        world.links().drop(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class));
 
         long height = layer.order(List.of(batch), List.of(transfer)).height();
 
@@ -135,7 +135,8 @@ class EarlyFetchTest {
 
     private List<Hash> requests() {
         return chain.storage().stream()
-                .flatMap(node -> node.received(StorageMessage.PieceRequest.class).stream())
+                .flatMap(node -> node.received(StorageMessage.PiecesQuery.class).stream())
+                .flatMap(query -> query.batches().stream())
                 .map(StorageMessage.PieceRequest::batch)
                 .toList();
     }

@@ -11,7 +11,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage.Chunk;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
@@ -84,7 +84,7 @@ class FloodedSnapshotTest {
         world.runFor(5000);
         limitLinkTo(learner);
         // This stands for a history that is too long to replay.
-        world.links().drop(envelope -> envelope.to().equals(learner) && envelope.carries(Pieces.class));
+        world.links().drop(envelope -> envelope.to().equals(learner) && envelope.carries(PiecesAnswer.class));
 
         learner.start();
         boolean adopted = world.reaches(() -> learner.monitor().metric("snapshot.adopted") > 0, 90_000);

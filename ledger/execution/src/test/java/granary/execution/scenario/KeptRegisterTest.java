@@ -132,7 +132,7 @@ class KeptRegisterTest {
         world.runFor(FAR_BEHIND_MILLIS + 3000);
 
         // Empty blocks replay faster than any snapshot, so the batches that it missed are withheld.
-        world.links().drop(envelope -> envelope.message() instanceof StorageMessage.Pieces);
+        world.links().drop(envelope -> envelope.message() instanceof StorageMessage.PiecesAnswer);
         stateSyncClient.start();
         layer.awaitReady();
         layer.executors().forEach(SimNode::restart);

@@ -111,8 +111,9 @@ class LostDatabaseTest {
 
     /** Without batches the node cannot run the old blocks, and sign them again. */
     private void recoverFromASnapshot(Runnable loss) {
-        SimNetwork.Rule noBatches =
-                aged.world.links().drop(sent -> sent.to().equals(node) && sent.carries(StorageMessage.Pieces.class));
+        SimNetwork.Rule noBatches = aged.world
+                .links()
+                .drop(sent -> sent.to().equals(node) && sent.carries(StorageMessage.PiecesAnswer.class));
         loss.run();
         aged.awaitMetric(node, "snapshot.adopted", 1);
         noBatches.lift();

@@ -58,7 +58,7 @@ class ReplacedLedgerTest {
 
     private void fallBehindUntilSnapshot(int count) {
         SimNetwork.Rule noPieces = world.links()
-                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.Pieces.class));
+                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.PiecesAnswer.class));
         world.runUntil(() -> learner.monitor().metric("snapshot.adopted") == count);
         noPieces.lift();
         world.runFor(30_000);

@@ -8,7 +8,6 @@ import granary.execution.index.IndexMode;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.transaction.Transaction;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
@@ -36,9 +35,8 @@ class ReplayBesideDownloadTest {
         long lateFromMillis = world.wallMillis() + world.genesis().timing().batchLifetimeMillis();
         world.runFor(450 * ExecutionLayer.BLOCK_MILLIS);
         SimNetwork.Rule slowStorage = world.links()
-                .hold(envelope -> envelope.message() instanceof PieceRequest request
-                        && request.expiryMillis() > lateFromMillis
-                        && request.expiryMillis() < lateFromMillis + 1000);
+                .hold(envelope -> envelope.asksForPiece(request ->
+                        request.expiryMillis() > lateFromMillis && request.expiryMillis() < lateFromMillis + 1000));
         refuseRecords(wanted -> wanted.first() == 1);
         SimNetwork.Rule secondStretch = refuseRecords(wanted -> wanted.first() < 150);
         learner.wipe();

@@ -8,7 +8,7 @@ import granary.execution.index.IndexMode;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.ExecutionMessage.Chunk;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
 import granary.testbed.sim.NetworkSize;
@@ -60,7 +60,7 @@ class ThinLinkTest {
         world.runFor(60_000);
         limitLinkTo(learner);
         // This stands for a history that is too long to replay.
-        world.links().drop(envelope -> envelope.to().equals(learner) && envelope.carries(Pieces.class));
+        world.links().drop(envelope -> envelope.to().equals(learner) && envelope.carries(PiecesAnswer.class));
 
         learner.start();
         boolean adopted = world.reaches(() -> learner.monitor().metric("snapshot.adopted") > 0, 120_000);

@@ -72,7 +72,7 @@ class TwoSnapshotsTest {
         // A replay would otherwise win, since their surveys have failed so often that the next one waits long.
         SimNetwork.Rule noReplay = world.links()
                 .drop(envelope -> side.contains(envelope.to())
-                        && envelope.carries(StorageMessage.Pieces.class)
+                        && envelope.carries(StorageMessage.PiecesAnswer.class)
                         && ((SimNode) envelope.to()).monitor().metric("snapshot.adopted") <= adopted);
         outage.lift();
         world.allowWaitsOf(30_000);

@@ -123,7 +123,7 @@ class WrongHistoryTest {
     private SimNetwork.Rule starve() {
         return world.links()
                 .drop(sent -> sent.to().equals(node)
-                        && sent.carries(StorageMessage.Pieces.class)
+                        && sent.carries(StorageMessage.PiecesAnswer.class)
                         && node.monitor().metric("snapshot.adopted") == 0);
     }
 

@@ -8,16 +8,19 @@ import granary.protocol.genesis.Committee;
 import granary.protocol.genesis.Guest;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.message.StorageMessage.StripePieces;
+import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Host;
+import granary.protocol.port.Monitor;
 import granary.protocol.request.OpenRequest;
 import granary.protocol.request.Priority;
 import granary.protocol.request.Request;
 import granary.protocol.request.RequestPolicy;
 import granary.protocol.request.Requester;
 import granary.protocol.verify.Fault;
-import granary.protocol.verify.Rejected;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verified;
 import granary.protocol.verify.Verifier;
 import java.util.ArrayList;
@@ -31,7 +34,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +42,8 @@ import java.util.function.Consumer;
  *
  * <p>It asks as many signers as it needs pieces. After a timeout it asks more nodes than it lacks pieces, and in the
  * end it asks them all. The {@link Requester} chooses them.
+ *
+ * <p>A node that has missed many batches asks for them together, in a {@link BulkFetch}. What that leaves is fetched singly.
  *
  * <p>For a batch of an earlier epoch, whatever is asked of a seat is also asked of its leaver, while that is linked. The
  * two have the same piece, so they count as one, and the fetcher never waits for the leaver.
@@ -55,12 +59,19 @@ public final class PieceFetcher {
      */
     private static final long PATIENT_TIMEOUT_MILLIS = 60_000;
 
+    /** One request for many pieces asks each storage node for about so many bytes. */
+    private static final int BULK_ANSWER_BYTES = 64 << 10;
+
+    /** About what a piece's Merkle path adds to it. */
+    public static final int PATH_BYTES = 200;
+
     private final Verifier verifier;
     private final Host host;
     private final BatchCode code;
     private final Committee storage;
     private final Requester requester;
     private final Map<Hash, Fetch> fetches = new HashMap<>();
+    private final Map<Long, BulkFetch> bulks = new HashMap<>();
     private long epoch;
 
     /** Creates a fetcher for batches that a transfer or a person is waiting for. */
@@ -111,17 +122,45 @@ public final class PieceFetcher {
      * back at once, and leaves the rest unchecked.
      */
     public void fetch(CertifiedBatch certified, SortedMap<NodeId, Piece> atHand, Consumer<List<Verified<Piece>>> done) {
-        var fetch = new Fetch(certified, done);
-        cancel(fetch.batch);
-        atHand.forEach((holder, piece) -> {
-            if (fetch.lacking() > 0) {
-                fetch.onOffer(holder, List.of(piece));
+        fetchSingly(wanted(certified), atHand, batch -> done.accept(batch.pieces()));
+    }
+
+    /**
+     * Fetches distinct batches in bulk, and calls back with some of them at a time until all have come. The caller has checked
+     * their certificates. Only {@link #cancelAll} ends this.
+     */
+    public void fetchAll(List<CertifiedBatch> batches, Consumer<List<FetchedBatch>> some) {
+        Consumer<WantedBatch> singly =
+                batch -> fetchSingly(batch, Collections.emptySortedMap(), one -> some.accept(List.of(one)));
+        boolean hasLeavers = storage.nodes().stream().anyMatch(this::hasLeaver);
+        for (List<CertifiedBatch> run : runsOf(batches)) {
+            if (run.size() == 1 || (hasLeavers && run.stream().anyMatch(this::isOfEarlierEpoch))) {
+                run.stream().map(this::wanted).forEach(singly);
+            } else {
+                fetchInBulk(run, some, left -> left.forEach(singly));
             }
-        });
-        if (fetch.lacking() > 0) {
-            fetches.put(fetch.batch, fetch);
-            fetch.open.start();
         }
+    }
+
+    /** Fetches one of {@link #runsOf} whose batches may not exist. It calls back once, with those that have come promptly. */
+    public void tryAll(List<CertifiedBatch> run, Consumer<List<FetchedBatch>> done) {
+        var fetched = new ArrayList<FetchedBatch>();
+        fetchInBulk(run, fetched::addAll, _ -> done.accept(fetched));
+    }
+
+    /** Divides the batches into those that one request each may name. */
+    public List<List<CertifiedBatch>> runsOf(List<CertifiedBatch> batches) {
+        var runs = new ArrayList<List<CertifiedBatch>>();
+        int answerBytes = BULK_ANSWER_BYTES;
+        for (CertifiedBatch batch : batches) {
+            if (answerBytes >= BULK_ANSWER_BYTES || runs.getLast().size() == StripeRequest.MAX_BATCHES) {
+                runs.add(new ArrayList<>());
+                answerBytes = 0;
+            }
+            runs.getLast().add(batch);
+            answerBytes += PATH_BYTES + code.pieceLength(batch.header());
+        }
+        return runs;
     }
 
     public void cancel(Hash batch) {
@@ -133,6 +172,7 @@ public final class PieceFetcher {
 
     public void cancelAll() {
         fetches.clear();
+        bulks.clear();
         requester.cancelAll();
     }
 
@@ -142,7 +182,75 @@ public final class PieceFetcher {
         return fetch != null && (fetch.open.awaits(sender) || fetch.leavers.contains(sender));
     }
 
-    public void receive(Peer sender, Pieces answer) {
+    public void receive(Peer sender, PiecesAnswer answer) {
+        switch (answer) {
+            case Pieces ofOne -> onPieces(sender, ofOne);
+            case StripePieces ofMany -> {
+                BulkFetch bulk = bulks.get(ofMany.request());
+                if (bulk != null && sender instanceof NodeId holder) {
+                    bulk.receive(holder, ofMany);
+                }
+            }
+        }
+    }
+
+    /** How many storage nodes to ask at first, or how many more after so many timeouts. */
+    static int width(int timeouts, int lacking, int holders) {
+        return switch (timeouts) {
+            case 0 -> lacking;
+            case 1 -> 2 * lacking + 2;
+            default -> holders;
+        };
+    }
+
+    static void finish(OpenRequest open, Monitor monitor) {
+        int overdue = open.finish();
+        if (overdue > 0) {
+            monitor.count("pieces.overdue", overdue);
+        }
+    }
+
+    private WantedBatch wanted(CertifiedBatch certified) {
+        return new WantedBatch(certified, verifier.batches());
+    }
+
+    private boolean isOfEarlierEpoch(CertifiedBatch certified) {
+        return certified.header().epochNumber() < epoch;
+    }
+
+    private boolean hasLeaver(NodeId seat) {
+        return host.network().isConnected(Guest.leaver(seat));
+    }
+
+    private void fetchSingly(WantedBatch batch, SortedMap<NodeId, Piece> atHand, Consumer<FetchedBatch> done) {
+        var fetch = new Fetch(batch, done);
+        cancel(batch.id);
+        atHand.forEach((holder, piece) -> {
+            if (batch.lacking() > 0) {
+                fetch.onOffer(holder, List.of(piece));
+            }
+        });
+        if (batch.lacking() > 0) {
+            fetches.put(batch.id, fetch);
+            fetch.open.start();
+        }
+    }
+
+    private void fetchInBulk(
+            List<CertifiedBatch> run, Consumer<List<FetchedBatch>> some, Consumer<List<WantedBatch>> ended) {
+        // An answer to another fetcher, or to an earlier incarnation, must not be taken for a false one.
+        long number = host.random().nextLong();
+        var bulk = new BulkFetch(
+                host, requester, storage, number, run.stream().map(this::wanted).toList(), some, left -> {
+                    if (bulks.remove(number) != null) {
+                        ended.accept(left);
+                    }
+                });
+        bulks.put(number, bulk);
+        bulk.start();
+    }
+
+    private void onPieces(Peer sender, Pieces answer) {
         Fetch fetch = fetches.get(answer.batch());
         if (fetch == null) {
             return;
@@ -159,10 +267,8 @@ public final class PieceFetcher {
     }
 
     private final class Fetch implements Request {
-        private final CertifiedBatch certified;
-        private final Hash batch;
-        private final Consumer<List<Verified<Piece>>> done;
-        private final SortedMap<Integer, Verified<Piece>> pieces = new TreeMap<>();
+        private final WantedBatch batch;
+        private final Consumer<FetchedBatch> done;
         private final List<NodeId> signers = new ArrayList<>();
         private final List<NodeId> others = new ArrayList<>();
         /** The leavers that have been asked, each of which may answer once. */
@@ -171,14 +277,13 @@ public final class PieceFetcher {
         private final OpenRequest open = requester.open(this);
 
         /** Low piece numbers come first, because data pieces need no decoding. */
-        Fetch(CertifiedBatch certified, Consumer<List<Verified<Piece>>> done) {
-            this.certified = certified;
-            this.batch = certified.id();
+        Fetch(WantedBatch batch, Consumer<FetchedBatch> done) {
+            this.batch = batch;
             this.done = done;
             var signed = new BitSet();
-            certified.holders().forEach(signed::set);
+            batch.certified.holders().forEach(signed::set);
             storage.nodes().stream()
-                    .sorted(Comparator.comparingInt(this::pieceOf))
+                    .sorted(Comparator.comparingInt(batch::pieceOf))
                     .forEach(node -> (signed.get(node.index()) ? signers : others).add(node));
         }
 
@@ -194,45 +299,35 @@ public final class PieceFetcher {
 
         @Override
         public int width(int timeouts) {
-            return switch (timeouts) {
-                case 0 -> lacking();
-                case 1 -> 2 * lacking() + 2;
-                default -> storage.size();
-            };
+            return PieceFetcher.width(timeouts, batch.lacking(), storage.size());
         }
 
         @Override
         public long bytes() {
-            return certified.header().length();
+            return batch.header().length();
         }
 
         @Override
         public void sendTo(List<Peer> seats) {
             var asked = new ArrayList<>(seats);
             for (Peer peer : seats) {
-                if (certified.header().epochNumber() < epoch
-                        && peer instanceof NodeId seat
-                        && host.network().isConnected(Guest.leaver(seat))) {
+                if (isOfEarlierEpoch(batch.certified) && peer instanceof NodeId seat && hasLeaver(seat)) {
                     asked.add(Guest.leaver(seat));
                     leavers.add(Guest.leaver(seat));
                 }
             }
-            host.network()
-                    .sendToAll(asked, new PieceRequest(batch, certified.header().expiryMillis()));
-        }
-
-        int lacking() {
-            return code.piecesNeeded() - pieces.size();
+            host.monitor().count("pieces.single_requests", asked.size());
+            host.network().sendToAll(asked, batch.request());
         }
 
         void onOffer(NodeId holder, List<Piece> offered) {
-            Optional<Fault> fault = take(offered);
+            Optional<Fault> fault = batch.take(offered);
             if (fault.isPresent()) {
                 open.lied(holder, fault.get());
-            } else if (lacking() == 0 || hasPieceOf(holder)) {
+            } else if (batch.isDoneWith(holder)) {
                 open.served(holder);
             } else {
-                if (signers.contains(holder)) {
+                if (batch.isSignedBy(holder)) {
                     host.monitor().count("pieces.refused", 1);
                 }
                 open.refused(holder);
@@ -241,48 +336,20 @@ public final class PieceFetcher {
         }
 
         void onOffer(Guest leaver, List<Piece> offered) {
-            Optional<Fault> fault = take(offered);
+            Optional<Fault> fault = batch.take(offered);
             if (fault.isPresent()) {
                 host.monitor().blame(leaver, fault.get());
-            } else if (hasPieceOf(leaver.seat())) {
+            } else if (batch.isDoneWith(leaver.seat())) {
                 open.served(leaver.seat());
             }
             finishIfComplete();
         }
 
-        /** Keeps the pieces up to the first false one, and returns what is wrong with that. */
-        private Optional<Fault> take(List<Piece> offered) {
-            for (Piece piece : offered.subList(0, Math.min(offered.size(), code.piecesNeeded()))) {
-                switch (verifier.batches().piece(certified.header(), piece)) {
-                    case Rejected<Piece>(Fault fault) -> {
-                        return Optional.of(fault);
-                    }
-                    case Verified<Piece> verified -> {
-                        if (lacking() > 0) {
-                            pieces.put(piece.index(), verified);
-                        }
-                    }
-                }
-            }
-            return Optional.empty();
-        }
-
-        private boolean hasPieceOf(NodeId seat) {
-            return pieces.containsKey(pieceOf(seat));
-        }
-
-        private int pieceOf(NodeId seat) {
-            return code.pieceOf(seat.index(), batch);
-        }
-
         private void finishIfComplete() {
-            if (lacking() == 0) {
-                fetches.remove(batch);
-                int overdue = open.finish();
-                if (overdue > 0) {
-                    host.monitor().count("pieces.overdue", overdue);
-                }
-                done.accept(List.copyOf(pieces.values()));
+            if (batch.lacking() == 0) {
+                fetches.remove(batch.id);
+                finish(open, host.monitor());
+                done.accept(batch.fetched());
             }
         }
     }

@@ -108,11 +108,24 @@ public sealed interface StorageMessage extends Message {
         }
     }
 
+    /** A request for the pieces of one batch or of many. */
+    sealed interface PiecesQuery extends StorageMessage {
+        List<PieceRequest> batches();
+    }
+
     /**
      * Asks a storage node for its piece. Anybody but an orderer may send it. The expiry is the header's, and is needed
      * because nodes index pieces by time. A storage node also sends it to an executor that has reported the batch void.
      */
-    record PieceRequest(Hash batch, long expiryMillis) implements StorageMessage {}
+    record PieceRequest(Hash batch, long expiryMillis) implements PiecesQuery {
+        @Override
+        public List<PieceRequest> batches() {
+            return List.of(this);
+        }
+    }
+
+    /** The answer to a {@link PiecesQuery}. */
+    sealed interface PiecesAnswer extends StorageMessage {}
 
     /**
      * Carries the node's own piece; or none, if it lacks it or is busy; or those that prove the batch wrongly coded. From
@@ -120,7 +133,7 @@ public sealed interface StorageMessage extends Message {
      *
      * @param busyMillis if above zero, the node has not looked for the piece, and may be asked again after so long
      */
-    record Pieces(Hash batch, List<Piece> pieces, int busyMillis) implements StorageMessage {
+    record Pieces(Hash batch, List<Piece> pieces, int busyMillis) implements PiecesAnswer {
         public Pieces(Hash batch, List<Piece> pieces) {
             this(batch, pieces, 0);
         }
@@ -136,14 +149,15 @@ public sealed interface StorageMessage extends Message {
     }
 
     /**
-     * A storage node that repairs a closed volume asks another for its own pieces of many of a stripe's batches.
+     * Asks a storage node for its own pieces of many batches. A storage node sends it to repair, and from version 3 an executor
+     * sends it to catch up.
      *
      * @param unproven is only for a single batch. A node that cannot prove its piece then sends what its pack has there, with no path
      */
     record StripeRequest(
             long request,
             List<PieceRequest> batches,
-            @Nullable PackPlace unproven) implements StorageMessage {
+            @Nullable PackPlace unproven) implements PiecesQuery {
         public static final int MAX_BATCHES = 256;
 
         public StripeRequest {
@@ -162,7 +176,7 @@ public sealed interface StorageMessage extends Message {
      *
      * @param busyMillis if above zero, the node has not looked for them, and may be asked again after so long
      */
-    record StripePieces(long request, SortedMap<Integer, Piece> pieces, int busyMillis) implements StorageMessage {
+    record StripePieces(long request, SortedMap<Integer, Piece> pieces, int busyMillis) implements PiecesAnswer {
         public StripePieces {
             pieces = Collections.unmodifiableSortedMap(new TreeMap<>(pieces));
             MalformedException.require(

@@ -54,7 +54,9 @@ public record Direction(End from, End to) {
     private boolean carriesStorage(Envelope envelope) {
         return switch (envelope.getStorage().getKindCase()) {
             case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
-            case STRIPE_REQUEST, STRIPE_PIECES, REPAIRING -> is(End.HOLDER, End.HOLDER);
+            case REPAIRING -> is(End.HOLDER, End.HOLDER);
+            case STRIPE_REQUEST -> is(End.HOLDER, End.HOLDER) || is(End.EXECUTOR, End.HOLDER);
+            case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);

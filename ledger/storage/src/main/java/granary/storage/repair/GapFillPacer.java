@@ -3,12 +3,13 @@ package granary.storage.repair;
 import granary.protocol.limit.TokenBucket;
 import granary.protocol.port.Clock;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
  * Limits the rate of repair for gaps, which are pieces that this node never signed for. Nobody depends on those, and
  * they are mostly missed when the ledger is already under strain: this node has just started cold, perhaps with many
- * others, or Byzantine dispersers are sending to a bare quorum. So repair starts after a delay, ramps up, and then goes
+ * others, or Byzantine dispersers are sending to a bare quorum. So repair starts after a delay, which is longer on a crowded machine, ramps up, and then goes
  * just fast enough to finish in about half a minute.
  *
  * <p>A rate set by the backlog alone would settle at the rate at which gaps appear, and never finish. So recent gaps
@@ -25,11 +26,10 @@ final class GapFillPacer {
 
     /** The shortest wait before the first piece that the node never had is rebuilt. */
     private static final long LEAST_QUIET_MILLIS = 4000;
-    /**
-     * How often a waiting node looks again. This wait is short, because a piece that the node owes must not wait behind
-     * the gaps.
-     */
-    private static final long RECHECK_MILLIS = 250;
+    /** How often a waiting node looks again, since its rate may have risen or its machine have room. */
+    private static final long RECHECK_MILLIS = 1000;
+    /** Gaps wait for a crowded machine this long at most, since it may stay crowded for good. */
+    private static final long MOST_CROWDED_MILLIS = 30_000;
 
     /** The time in which a node aims to rebuild all the pieces that it never had. */
     private static final long FINISH_SECONDS = 30;
@@ -49,6 +49,7 @@ final class GapFillPacer {
     private static final int RECENT_STEPS = 10;
 
     private final Clock clock;
+    private final BooleanSupplier isCrowded;
     private final long quietMillis;
     private final TokenBucket bucket;
     private final long[] newGapsByStep = new long[RECENT_STEPS];
@@ -58,7 +59,8 @@ final class GapFillPacer {
     private long mostGaps;
 
     /** Nodes often miss pieces together, so each starts after a random delay. */
-    GapFillPacer(Clock clock, RandomGenerator random) {
+    GapFillPacer(Clock clock, RandomGenerator random, BooleanSupplier isCrowded) {
+        this.isCrowded = isCrowded;
         quietMillis = LEAST_QUIET_MILLIS + random.nextLong(STEP_MILLIS);
         this.clock = clock;
         bucket = new TokenBucket(SHARED_PER_SECOND, SHARED_PER_SECOND * BURST_MILLIS / 1000, clock.steadyMillis());
@@ -71,7 +73,7 @@ final class GapFillPacer {
         newGapsByStep[Math.floorMod(step, RECENT_STEPS)] += count;
     }
 
-    /** Returns the wait before the next gap may be filled, given the numbers of gaps and of repairing nodes. */
+    /** Returns the wait before more gaps may be filled, given the numbers of gaps and of repairing nodes. */
     long waitMillis(long gaps, long repairers) {
         long nowMillis = clock.steadyMillis();
         if (!begun) {
@@ -80,17 +82,20 @@ final class GapFillPacer {
         }
         mostGaps = Math.max(mostGaps, gaps);
         if (nowMillis - sinceMillis < quietMillis) {
+            return sinceMillis + quietMillis - nowMillis;
+        }
+        if (nowMillis - sinceMillis < MOST_CROWDED_MILLIS && isCrowded.getAsBoolean()) {
             return RECHECK_MILLIS;
         }
         long halvings = Math.max(0, STEPS - (nowMillis - sinceMillis) / STEP_MILLIS);
         long perSecond = Math.ceilDiv(Math.max(mostGaps, recentGaps()), FINISH_SECONDS);
         long least = Math.max(LEAST_PER_SECOND, SHARED_PER_SECOND / repairers);
         bucket.setRateAndBurst(Math.max(least, perSecond >> halvings), BURST_MILLIS, nowMillis);
-        return bucket.waitMillis(nowMillis);
+        return Math.min(bucket.waitMillis(nowMillis), RECHECK_MILLIS);
     }
 
-    void charge() {
-        bucket.spend(1, clock.steadyMillis());
+    void charge(int gaps) {
+        bucket.spend(gaps, clock.steadyMillis());
     }
 
     void allFilled() {

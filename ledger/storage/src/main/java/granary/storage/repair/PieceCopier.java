@@ -76,7 +76,10 @@ final class PieceCopier {
     }
 
     /** Returns false if no copy was waiting for this answer. */
-    boolean receive(Peer sender, StorageMessage.Pieces answer) {
+    boolean receive(Peer sender, StorageMessage.PiecesAnswer any) {
+        if (!(any instanceof StorageMessage.Pieces answer)) {
+            return false;
+        }
         Copy copy = copies.get(answer.batch());
         if (copy == null || !copy.open.answered(sender)) {
             return false;

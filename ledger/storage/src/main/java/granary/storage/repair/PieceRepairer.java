@@ -1,20 +1,26 @@
 package granary.storage.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import granary.protocol.batch.Piece;
+import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Peer;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.port.Clock;
+import granary.protocol.port.Disk;
 import granary.protocol.port.Host;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.Writes;
-import granary.protocol.verify.Verified;
+import granary.protocol.verify.FetchedBatch;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.store.MissingPieces;
 import granary.storage.store.PieceIndex;
 import granary.storage.store.RepairQueue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +31,19 @@ public final class PieceRepairer {
     private static final int MAX_BATCHES = 256;
     /** A node that lacks more pieces than this tells the others that it is repairing in bulk. */
     private static final int BULK_PIECES = 64;
+    /** Gaps are filled so many at a time, so that one request to each peer serves for many. */
+    private static final int GAPS_AT_ONCE = 64;
     /** The total size of the batches that may be under repair at once. */
     private static final long MAX_BYTES = 16 << 20;
 
+    private record Repair(RepairQueue backlog, RepairQueue.Item item) {
+        CertifiedBatch batch() {
+            return item.batch();
+        }
+    }
+
     private final Host host;
+    private final Disk disk;
     private final MissingPieces missing;
     private final PieceIndex index;
     private final StorageReadiness readiness;
@@ -40,14 +55,19 @@ public final class PieceRepairer {
     private final RepairPacer pace;
     private final GapFillPacer gapPace;
     private final Map<Hash, Repair> repairs = new HashMap<>();
+    /** The batches that are to be asked for together, once this event has ended. */
+    private final List<CertifiedBatch> unasked = new ArrayList<>();
+
     private NodeIdentity identity;
     private long bytesInRepair;
     private long gapsCounted;
     private boolean paused;
+    private Clock.Timer nextGaps = Clock.Timer.NONE;
 
     public PieceRepairer(
             NodeIdentity identity,
             Host host,
+            Disk disk,
             MissingPieces missing,
             PieceIndex index,
             StorageReadiness readiness,
@@ -56,8 +76,8 @@ public final class PieceRepairer {
             Runnable repaired) {
         this.rate = rate;
         this.identity = identity;
-
         this.host = host;
+        this.disk = disk;
         this.missing = missing;
         this.index = index;
         this.readiness = readiness;
@@ -65,7 +85,7 @@ public final class PieceRepairer {
         this.repaired = repaired;
         fetcher = PieceFetcher.forRepair(identity.verifier(), host);
         copier = new PieceCopier(identity, host);
-        gapPace = new GapFillPacer(host.clock(), host.random());
+        gapPace = new GapFillPacer(host.clock(), host.random(), host.workers()::isCrowded);
         pace = rate.pace();
     }
 
@@ -80,7 +100,7 @@ public final class PieceRepairer {
         fetcher.connected(peer);
     }
 
-    public void onPieces(Peer sender, Pieces pieces) {
+    public void onPieces(Peer sender, PiecesAnswer pieces) {
         if (!copier.receive(sender, pieces)) {
             fetcher.receive(sender, pieces);
         }
@@ -98,118 +118,131 @@ public final class PieceRepairer {
         fetcher.cancelAll();
         copier.cancelAll();
         repairs.clear();
+        unasked.clear();
         bytesInRepair = 0;
     }
 
-    /** Starts repairs in waves, so that each peer gets many requests in one write, and answers them in one. */
+    /**
+     * Starts repairs in waves, so that each peer gets few requests. Owed pieces go first, and never wait for the gaps' pace.
+     */
     public void repairMore() {
         gapPace.onNewGaps(missing.gaps().added() - gapsCounted);
         gapsCounted = missing.gaps().added();
-        if (repairs.size() > MAX_BATCHES / 2 || bytesInRepair > MAX_BYTES / 2) {
-            return;
-        }
-
-        while (!paused && missing.size() > 0 && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES) {
-            long waitMillis = rate.waitMillis();
-            if (waitMillis > 0) {
-                pauseFor(waitMillis);
-            } else if (!repairNextOf(missing.owed()) && !fillGap()) {
-                return;
-            }
-        }
         if (missing.size() == 0) {
             gapPace.allFilled();
+            return;
+        }
+        if (paused || repairs.size() > MAX_BATCHES / 2 || bytesInRepair > MAX_BYTES / 2) {
+            return;
+        }
+        startSomeOf(missing.owed(), MAX_BATCHES);
+        fillGaps();
+        long waitMillis = rate.waitMillis();
+        if (waitMillis > 0) {
+            paused = true;
+            host.clock().after(Math.max(waitMillis, RepairPacer.BURST_MILLIS), () -> {
+                paused = false;
+                repairMore();
+            });
         }
     }
 
     /** A node that has lost its disk counts as faulty until it is complete, so its gaps are not paced separately. */
-    private boolean fillGap() {
-        long waitMillis =
-                readiness.isLost() ? 0 : gapPace.waitMillis(missing.gaps().size(), pace.repairers());
-        if (waitMillis > 0) {
-            pauseFor(waitMillis);
-            return false;
+    private void fillGaps() {
+        if (readiness.isLost()) {
+            startSomeOf(missing.gaps(), MAX_BATCHES);
+        } else if (missing.gaps().size() > 0) {
+            long waitMillis = gapPace.waitMillis(missing.gaps().size(), pace.repairers());
+            if (waitMillis == 0) {
+                gapPace.charge(startSomeOf(missing.gaps(), GAPS_AT_ONCE));
+            } else {
+                nextGaps.cancel();
+                nextGaps = host.clock().after(waitMillis, this::repairMore);
+            }
         }
-        boolean begun = repairNextOf(missing.gaps());
-        if (begun && !readiness.isLost()) {
-            gapPace.charge();
-        }
-        return begun;
     }
 
-    private void pauseFor(long waitMillis) {
-        paused = true;
-        host.clock().after(Math.max(waitMillis, 10), () -> {
-            paused = false;
+    /** Returns how many it has started. */
+    private int startSomeOf(RepairQueue backlog, int most) {
+        int started = 0;
+        while (started < most && repairs.size() < MAX_BATCHES && bytesInRepair < MAX_BYTES && rate.waitMillis() == 0) {
+            RepairQueue.Item item = backlog.take();
+            if (item == null) {
+                break;
+            }
+            start(new Repair(backlog, item));
+            started++;
+        }
+        return started;
+    }
+
+    private void start(Repair repair) {
+        CertifiedBatch batch = repair.batch();
+        if (repairs.putIfAbsent(batch.id(), repair) != null) {
+            // Ordering named the batch twice, and the other repair will do for both.
+            finish(List.of(repair), new Writes());
+            return;
+        }
+        bytesInRepair += batch.header().length();
+        if (copier.canCopy(batch.header())) {
+            copier.copy(
+                    batch.header(), copied -> copied.ifPresentOrElse(own -> keepCopy(repair, own), () -> fetch(batch)));
+        } else {
+            fetch(batch);
+        }
+    }
+
+    private void keepCopy(Repair repair, Piece own) {
+        BatchHeader header = repair.batch().header();
+        host.monitor().count("pieces_copied", 1);
+        pace.onCopied(header.length());
+        keep(List.of(repair), List.of(RebuiltPiece.own(header, own)));
+    }
+
+    private void fetch(CertifiedBatch batch) {
+        rate.charge(batch.header().length(), missing.size() > BULK_PIECES);
+        unasked.add(batch);
+        if (unasked.size() == 1) {
+            host.clock().after(0, () -> {
+                List<CertifiedBatch> wave = List.copyOf(unasked);
+                unasked.clear();
+                fetcher.fetchAll(wave, this::rebuild);
+            });
+        }
+    }
+
+    private void rebuild(List<FetchedBatch> fetched) {
+        NodeIdentity self = identity;
+        List<Repair> ofThose = fetched.stream()
+                .map(batch -> requireNonNull(repairs.get(batch.signed().header().id())))
+                .toList();
+        host.workers().runInBackground(() -> RebuiltPiece.fromAll(self, fetched), rebuilt -> keep(ofThose, rebuilt));
+    }
+
+    /** Repairs are abandoned all at once, so the first speaks for the others. */
+    private void keep(List<Repair> done, List<RebuiltPiece> pieces) {
+        if (!done.getFirst().equals(repairs.get(done.getFirst().batch().id()))) {
+            return;
+        }
+        var writes = new Writes();
+        for (RebuiltPiece piece : pieces) {
+            piece.report(identity.epoch(), host.monitor(), evidenceStore);
+            index.add(piece.holding().key(), piece.holding().putIn(writes));
+        }
+        finish(done, writes);
+    }
+
+    private void finish(List<Repair> done, Writes writes) {
+        done.forEach(repair -> repair.backlog().remove(repair.item(), writes));
+        disk.write(writes, () -> {
+            for (Repair repair : done) {
+                repair.backlog().onRemoved(repair.item());
+                if (repairs.remove(repair.batch().id(), repair)) {
+                    bytesInRepair -= repair.batch().header().length();
+                }
+            }
+            repaired.run();
             repairMore();
         });
-    }
-
-    private boolean repairNextOf(RepairQueue backlog) {
-        RepairQueue.Item item = backlog.take();
-        if (item != null) {
-
-            new Repair(backlog, item).start();
-        }
-        return item != null;
-    }
-
-    private final class Repair {
-        private final RepairQueue backlog;
-        private final RepairQueue.Item item;
-        private final CertifiedBatch batch;
-
-        Repair(RepairQueue backlog, RepairQueue.Item item) {
-            this.backlog = backlog;
-            this.item = item;
-            this.batch = item.batch();
-        }
-
-        void start() {
-            if (repairs.putIfAbsent(batch.id(), this) != null) {
-                // Ordering named the batch twice, and the other repair will do for both.
-                backlog.remove(item, new Writes(), repaired);
-                return;
-            }
-            bytesInRepair += batch.header().length();
-            if (copier.canCopy(batch.header())) {
-                copier.copy(batch.header(), copied -> copied.ifPresentOrElse(this::keepCopy, this::fetch));
-            } else {
-                fetch();
-            }
-        }
-
-        private void keepCopy(Piece own) {
-            host.monitor().count("pieces_copied", 1);
-            pace.onCopied(batch.header().length());
-            keep(RebuiltPiece.own(batch.header(), own));
-        }
-
-        private void fetch() {
-            rate.charge(batch.header().length(), missing.size() > BULK_PIECES);
-            fetcher.fetch(batch, fetched -> {
-                NodeIdentity self = identity;
-                List<Piece> pieces = fetched.stream().map(Verified::value).toList();
-                host.workers().runInBackground(() -> RebuiltPiece.from(self, batch.signedHeader(), pieces), this::keep);
-            });
-        }
-
-        private void keep(RebuiltPiece rebuilt) {
-            if (!equals(repairs.get(batch.id()))) {
-                return;
-            }
-            rebuilt.report(identity.epoch(), host.monitor(), evidenceStore);
-            finish(index.add(rebuilt.holding().key(), rebuilt.holding().putIn(new Writes())));
-        }
-
-        private void finish(Writes writes) {
-            backlog.remove(item, writes, () -> {
-                if (repairs.remove(batch.id(), this)) {
-                    bytesInRepair -= batch.header().length();
-                }
-                repaired.run();
-                repairMore();
-            });
-        }
     }
 }

@@ -11,6 +11,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.port.Monitor;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.verify.Fault;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verified;
 import granary.storage.store.StoredPiece;
 import java.util.List;
@@ -26,8 +27,15 @@ record RebuiltPiece(StoredPiece holding, @Nullable Verified<Evidence> evidence) 
         return new RebuiltPiece(new StoredPiece(header, List.of(piece)), null);
     }
 
-    /** Runs as a task. The pieces are just enough, and each belongs to the batch. */
-    static RebuiltPiece from(NodeIdentity identity, SignedHeader signed, List<Piece> pieces) {
+    /** Runs as a task. */
+    static List<RebuiltPiece> fromAll(NodeIdentity identity, List<FetchedBatch> batches) {
+        return batches.stream().map(batch -> from(identity, batch)).toList();
+    }
+
+    /** Runs as a task. */
+    static RebuiltPiece from(NodeIdentity identity, FetchedBatch batch) {
+        SignedHeader signed = batch.signed();
+        List<Piece> pieces = batch.pieces().stream().map(Verified::value).toList();
         return ifWellCoded(identity, signed.header(), pieces)
                 .orElseGet(() -> new RebuiltPiece(
                         new StoredPiece(signed.header(), pieces),

@@ -26,13 +26,13 @@ final class RepairPacer {
     /** The rate that all repairing nodes share, beyond what the chain adds to their backlogs. */
     private static final long SHARED_BYTES_PER_SECOND = 2 * BYTES_PER_SECOND;
     /**
-     * The least that a batch is charged. A small batch costs as many messages as a large one. This allows 3,000 a
+     * The least that a batch is charged. A small batch still needs sixty pieces coded and hashed. This allows 3,000 a
      * second; a day has 3.5 million at most.
      */
     private static final int MIN_COST_BYTES = 16_000;
 
     /** The burst that the rate of repair allows, as a time at that rate. */
-    private static final long BURST_MILLIS = 100;
+    static final long BURST_MILLIS = 100;
 
     private final Clock clock;
     private final long[] repairingUntilMillis;

@@ -1,10 +1,7 @@
 package granary.storage.repair;
 
-import granary.protocol.batch.BatchCode;
-import granary.protocol.batch.Piece;
 import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
-import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.store.EvidenceStore;
 import granary.protocol.follow.PieceFetcher;
@@ -14,7 +11,7 @@ import granary.protocol.message.StorageMessage;
 import granary.protocol.port.Host;
 import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
-import granary.protocol.verify.Verified;
+import granary.protocol.verify.FetchedBatch;
 import granary.protocol.verify.Verifier;
 import granary.storage.pack.PieceSource;
 import granary.storage.store.StoredPiece;
@@ -30,16 +27,10 @@ import java.util.function.Consumer;
 
 /**
  * Obtains the pieces that a closed volume lacks, in three ways, each of which gets what the one before has left. A newcomer copies
- * them from its predecessor. The {@link StripeFetcher} rebuilds them in bulk. What remains is fetched singly and for as long as
+ * them from its predecessor. They are fetched in bulk, without the cost of checking their certificates. What remains is fetched singly and for as long as
  * it takes, once its certificate has shown that it exists. If only its path is lost here, the {@link UnprovenFetcher} races that fetch.
  */
 public final class VolumeRepairer implements PieceSource {
-    /** One request for many pieces asks each storage node for about so many bytes. */
-    private static final int ANSWER_BYTES = 64 << 10;
-
-    /** About what a piece's Merkle path adds to it. */
-    private static final int PATH_BYTES = 200;
-
     /** The batches of one stripe that are copied, or fetched singly, at a time. */
     private static final int SINGLY_AT_ONCE = 64;
 
@@ -47,7 +38,6 @@ public final class VolumeRepairer implements PieceSource {
     private final SharedRepairRate rate;
     private final EvidenceStore evidenceStore;
     private final PieceCopier copier;
-    private final StripeFetcher stripes;
     private final PieceFetcher fetcher;
     private final UnprovenFetcher unproven;
 
@@ -71,7 +61,6 @@ public final class VolumeRepairer implements PieceSource {
         this.evidenceStore = evidenceStore;
         calls = new HostScope(host);
         copier = new PieceCopier(identity, host);
-        stripes = new StripeFetcher(identity, host);
         fetcher = PieceFetcher.forRepair(identity.verifier(), host);
         unproven = new UnprovenFetcher(identity, host);
     }
@@ -79,27 +68,23 @@ public final class VolumeRepairer implements PieceSource {
     public void enter(NodeIdentity next) {
         identity = next;
         copier.enter(next);
-        stripes.enter(next);
         unproven.enter(next);
         fetcher.enter(next.verifier());
     }
 
     public void connected(Peer peer) {
         copier.connected(peer);
-        stripes.connected(peer);
         unproven.connected(peer);
         fetcher.connected(peer);
     }
 
-    public void onPieces(Peer sender, StorageMessage.Pieces pieces) {
+    public void onPieces(Peer sender, StorageMessage.PiecesAnswer pieces) {
         if (!copier.receive(sender, pieces)) {
             fetcher.receive(sender, pieces);
         }
-    }
-
-    public void onPieces(NodeId sender, StorageMessage.StripePieces pieces) {
-        stripes.receive(sender, pieces);
-        unproven.receive(sender, pieces);
+        if (sender instanceof NodeId holder && pieces instanceof StorageMessage.StripePieces ofPack) {
+            unproven.receive(holder, ofPack);
+        }
     }
 
     @Override
@@ -122,7 +107,6 @@ public final class VolumeRepairer implements PieceSource {
         copying.clear();
         fetching.clear();
         copier.cancelAll();
-        stripes.cancelAll();
         unproven.cancelAll();
         fetcher.cancelAll();
     }
@@ -151,11 +135,8 @@ public final class VolumeRepairer implements PieceSource {
             fetcher.fetch(batch, fetched -> {
                 unproven.cancel(batch.id());
                 NodeIdentity self = identity;
-                List<Piece> pieces = fetched.stream().map(Verified::value).toList();
-                calls.host()
-                        .workers()
-                        .runInBackground(
-                                () -> Optional.of(RebuiltPiece.from(self, batch.signedHeader(), pieces)), done);
+                var whole = new FetchedBatch(batch.signedHeader(), fetched);
+                calls.host().workers().runInBackground(() -> Optional.of(RebuiltPiece.from(self, whole)), done);
             });
         });
     }
@@ -233,33 +214,30 @@ public final class VolumeRepairer implements PieceSource {
         }
 
         void inBulk(Runnable then) {
-            BatchCode code = identity.verifier().batches().code();
-            var unasked = new ArrayDeque<>(left());
-            if (unasked.isEmpty()) {
+            List<List<CertifiedBatch>> runs = fetcher.runsOf(left().stream()
+                    .map(wanted -> new CertifiedBatch(wanted.signedHeader(), List.of()))
+                    .toList());
+            open = runs.size();
+            if (runs.isEmpty()) {
                 then.run();
             }
-            while (!unasked.isEmpty()) {
-                var run = new ArrayList<SignedHeader>();
-                int answerBytes = 0;
-                int batchBytes = 0;
-                while (!unasked.isEmpty()
-                        && answerBytes < ANSWER_BYTES
-                        && run.size() < StorageMessage.StripeRequest.MAX_BATCHES) {
-                    run.add(unasked.remove().signedHeader());
-                    answerBytes += PATH_BYTES + code.pieceLength(run.getLast().header());
-                    batchBytes += Math.max(run.getLast().header().length(), code.piecesNeeded() * PATH_BYTES);
-                }
-                open++;
-                whenAffordable(
-                        batchBytes,
-                        true,
-                        () -> stripes.fetch(run, rebuilt -> {
-                            rebuilt.values().forEach(this::keep);
-                            if (--open == 0) {
-                                then.run();
-                            }
-                        }));
+            int leastBytes = identity.epoch().piecesNeeded() * PieceFetcher.PATH_BYTES;
+            for (List<CertifiedBatch> run : runs) {
+                int bytes = run.stream()
+                        .mapToInt(batch -> Math.max(batch.header().length(), leastBytes))
+                        .sum();
+                whenAffordable(bytes, true, () -> fetcher.tryAll(run, fetched -> rebuild(fetched, then)));
             }
+        }
+
+        private void rebuild(List<FetchedBatch> fetched, Runnable afterLastRun) {
+            NodeIdentity self = identity;
+            calls.host().workers().runInBackground(() -> RebuiltPiece.fromAll(self, fetched), rebuilt -> {
+                rebuilt.forEach(this::keep);
+                if (--open == 0) {
+                    afterLastRun.run();
+                }
+            });
         }
 
         void certifiedOnes(Runnable then) {

@@ -6,6 +6,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.limit.PeerRate;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesQuery;
 import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Disk;
@@ -46,22 +47,24 @@ public final class PieceServer {
     private static final int BYTES_PER_TASK = 2 << 20;
     /** A request costs this much beyond its bytes, so that asking for tiny or unknown pieces is not free. */
     private static final int REQUEST_COST_BYTES = 1024;
-    /** The requests for many pieces that one repairing node may have waiting for the disk. */
+    /** The requests for many pieces that one reader may have waiting for the disk. */
     private static final int MAX_STRIPES_WAITING_EACH = 32;
     /** Each piece in such a request costs this much beyond its bytes. */
     private static final int STRIPE_PIECE_COST_BYTES = 512;
+
+    /** The queues of one kind of reader, for the pieces of one batch and of many. They share a rate. */
+    private record Readers(Responder<BatchKey> ofOne, Responder<StripeRequest> ofMany) {}
 
     private final Host host;
     private final Disk disk;
     private final PieceCache cache;
     private final Packs packs;
     private final VolumeCatalogue catalogue;
-    private final Responder<BatchKey> executors;
+    private final Readers executors;
     /** For executors that ask for expired batches, and so are replaying. */
-    private final Responder<BatchKey> replayers;
+    private final Readers replayers;
 
-    private final Responder<BatchKey> repairers;
-    private final Responder<StripeRequest> stripes;
+    private final Readers repairers;
     private final Responder<BatchKey> members;
 
     /**
@@ -84,39 +87,52 @@ public final class PieceServer {
         this.disk = disk;
         this.cache = cache;
         long scale = Math.max(1, 20 / epoch.piecesNeeded());
-        BiFunction<Priority, PeerRate, Responder<BatchKey>> responder = (priority, rate) -> new Responder<>(
-                host,
-                new Responder.Limits(priority, rate, MAX_WAITING_EACH, READS_PER_TASK),
-                syncsAreWaiting,
-                new Reads());
+        BiFunction<Priority, PeerRate, Readers> readers = (priority, rate) -> new Readers(
+                responder(priority, rate, syncsAreWaiting),
+                new Responder<>(
+                        host,
+                        new Responder.Limits(priority, rate, MAX_STRIPES_WAITING_EACH, 1),
+                        syncsAreWaiting,
+                        new StripeReads()));
         var executorsRate = new PieceReadRates(host.clock(), scale * 16_000_000, scale * 64_000_000);
-        executors = responder.apply(Priority.LIVE, executorsRate);
-        replayers = responder.apply(Priority.CATCHING_UP, executorsRate);
-        var repairersRate = new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000);
-        repairers = responder.apply(Priority.CATCHING_UP, repairersRate);
-        stripes = new Responder<>(
-                host,
-                new Responder.Limits(Priority.CATCHING_UP, repairersRate, MAX_STRIPES_WAITING_EACH, 1),
-                syncsAreWaiting,
-                new StripeReads());
-        members = responder.apply(
-                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000));
+        executors = readers.apply(Priority.LIVE, executorsRate);
+        replayers = readers.apply(Priority.CATCHING_UP, executorsRate);
+        repairers = readers.apply(
+                Priority.CATCHING_UP, new PieceReadRates(host.clock(), scale * 8_000_000, scale * 96_000_000));
+        members = responder(
+                Priority.CATCHING_UP,
+                new PieceReadRates(host.clock(), scale * 8_000_000, scale * 24_000_000),
+                syncsAreWaiting);
     }
 
     public void onRequest(Peer reader, PieceRequest request) {
         var key = new BatchKey(request.expiryMillis(), request.batch());
         switch (Direction.End.of(reader)) {
             case MEMBER -> serve(members, reader, key);
-            case HOLDER -> serve(repairers, reader, key);
-            case EXECUTOR ->
-                serve(request.expiryMillis() < host.clock().wallMillis() ? replayers : executors, reader, key);
+            case HOLDER, EXECUTOR -> serve(kindOf(reader, request).ofOne(), reader, key);
             case ORDERER, OUTSIDER -> host.monitor().blame(reader, Fault.UNEXPECTED_MESSAGE);
         }
     }
 
-    /** Links carry such a request only between storage nodes. */
-    public void onRequest(Peer repairer, StripeRequest request) {
-        stripes.submit(repairer, request);
+    /** Links carry such a request only from storage nodes and executors. */
+    public void onRequest(Peer reader, StripeRequest request) {
+        kindOf(reader, request).ofMany().submit(reader, request);
+    }
+
+    private Readers kindOf(Peer node, PiecesQuery query) {
+        if (Direction.End.of(node) != Direction.End.EXECUTOR) {
+            return repairers;
+        }
+        long nowMillis = host.clock().wallMillis();
+        return query.batches().stream().anyMatch(batch -> batch.expiryMillis() < nowMillis) ? replayers : executors;
+    }
+
+    private Responder<BatchKey> responder(Priority priority, PeerRate rate, BooleanSupplier syncsAreWaiting) {
+        return new Responder<>(
+                host,
+                new Responder.Limits(priority, rate, MAX_WAITING_EACH, READS_PER_TASK),
+                syncsAreWaiting,
+                new Reads());
     }
 
     private void serve(Responder<BatchKey> responder, Peer reader, BatchKey key) {

@@ -76,12 +76,14 @@ public final class RepairQueue {
         return page.poll();
     }
 
-    /** Removes an item in one write with whatever takes its place. */
-    public void remove(Item item, Writes replacement, Runnable written) {
-        disk.write(replacement.delete(key(item.number())), () -> {
-            open.remove(item.number());
-            written.run();
-        });
+    /** Removes an item with these writes, which hold whatever takes its place. It counts until {@link #onRemoved}. */
+    public void remove(Item item, Writes replacement) {
+        replacement.delete(key(item.number()));
+    }
+
+    /** The writes that remove the item have reached the disk. */
+    public void onRemoved(Item item) {
+        open.remove(item.number());
     }
 
     /** Removes every item, even those that have been taken. Their numbers are not used again before a restart. */

@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class GapFillPacerTest {
     private final Fixture clock = new Fixture();
-    private final GapFillPacer pace = new GapFillPacer(clock, new Random(1));
+    private boolean crowded;
+    private final GapFillPacer pace = new GapFillPacer(clock, new Random(1), () -> crowded);
     private int repairers = 20;
 
     @Test
@@ -69,7 +70,7 @@ class GapFillPacerTest {
             long count = (step + 1) * perSecond / 100 - step * perSecond / 100;
             pace.onNewGaps(count);
             for (left += count; left > 0 && pace.waitMillis(left, repairers) == 0; left--) {
-                pace.charge();
+                pace.charge(1);
             }
             if (left == 0) {
                 pace.allFilled();
@@ -83,7 +84,7 @@ class GapFillPacerTest {
         long left = gaps;
         for (int step = 0; step < seconds * 100; step++) {
             for (; left > 0 && pace.waitMillis(left, repairers) == 0; left--) {
-                pace.charge();
+                pace.charge(1);
             }
             clock.advance(10);
         }

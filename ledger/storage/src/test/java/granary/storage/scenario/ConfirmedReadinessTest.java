@@ -8,7 +8,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.port.NodeMachine;
 import granary.storage.store.CutHorizon;
 import granary.testbed.sim.SimNetwork;
@@ -59,7 +59,7 @@ class ConfirmedReadinessTest {
                     .as("confirmed without a piece that it signed for")
                     .isFalse();
         }
-        SimNetwork.Rule noRepair = layer.world.links().hold(sent -> sent.carries(Pieces.class));
+        SimNetwork.Rule noRepair = layer.world.links().hold(sent -> sent.carries(PiecesAnswer.class));
         layer.chain.append(expiryMillis, List.of(heldBack));
         layer.chain.setRunning(true);
         assertThat(layer.world.reaches(confirmed, 4 * layer.lifetimeMillis())).isFalse();

@@ -6,7 +6,7 @@ import granary.protocol.certificate.BatchHeader;
 import granary.protocol.certificate.CertifiedBatch;
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.crypto.Hash;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.port.Writes;
 import granary.storage.store.MissingPieces;
@@ -114,7 +114,7 @@ class GivenUpBlockTest {
         before.world
                 .links()
                 .drop(message -> message.to().equals(lacking)
-                        && (message.carries(Store.class) || message.carries(Pieces.class)));
+                        && (message.carries(Store.class) || message.carries(PiecesAnswer.class)));
         before.order(0);
         before.await(() -> lacking.monitor().metric("pieces_missing") > 0);
         before.world.runFor(1_000);

@@ -9,8 +9,7 @@ import granary.protocol.certificate.CertificateBuilder.Part;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
-import granary.protocol.message.StorageMessage.PieceRequest;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesQuery;
 import granary.protocol.message.StorageMessage.Repairing;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimNode;
@@ -47,12 +46,9 @@ class OutrunRepairTest {
             ScriptedMachine holder = layer.liar(rank);
             int index = layer.ranked(rank).index();
             holder.on(
-                    PieceRequest.class,
-                    (reader, request) -> holder.send(
-                            reader,
-                            new Pieces(
-                                    request.batch(),
-                                    List.of(coded.pieces().get(code.pieceOf(index, request.batch()))))));
+                    PiecesQuery.class,
+                    (reader, query) -> holder.sendPieces(
+                            reader, query, batch -> List.of(coded.pieces().get(code.pieceOf(index, batch)))));
         }
         SimNode victim = layer.node(VICTIM);
         victim.wipe();

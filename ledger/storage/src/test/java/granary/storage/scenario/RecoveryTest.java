@@ -10,7 +10,7 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChainMessage.Blocks;
 import granary.protocol.message.NodeStatus;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.testbed.sim.SimDisk;
 import granary.testbed.sim.SimNetwork;
 import granary.testbed.sim.SimNode;
@@ -73,7 +73,7 @@ class RecoveryTest {
             IntStream.range(1, 5).forEach(layer::submitTransfer);
             layer.world.runFor(100);
         }
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         absent.start();
         layer.await(() -> absent.status().state() == NodeStatus.State.REFILLING);
 
@@ -90,7 +90,7 @@ class RecoveryTest {
         SimNode node = layer.node(5);
         node.crash();
         Certified missed = layer.order(1);
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         node.start();
         layer.world.runFor(1000);
 
@@ -112,7 +112,7 @@ class RecoveryTest {
         SimNode node = layer.node(1);
         SimDisk.Copy older = empty ? SimDisk.Copy.EMPTY : node.disk().copy();
         Certified promised = HandCut.of(layer, 0).order(layer.honest());
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         SimNetwork.Rule noBlocks = layer.world
                 .links()
                 .drop(envelope -> envelope.to().equals(node) && envelope.carries(ChainMessage.Blocks.class));
@@ -167,7 +167,7 @@ class RecoveryTest {
         var layer = new StorageLayer(StorageLayer.SMALL, 0);
         SimNode node = layer.node(1);
         HandCut.of(layer, 0).order(layer.honest());
-        layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         layer.world.links().drop(envelope -> envelope.to().equals(node) && envelope.carries(ChainMessage.Tip.class));
         node.wipe();
         layer.world.runFor(1000);

@@ -10,7 +10,8 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
 import granary.protocol.message.OperatorMessage.EvidenceRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.message.StorageMessage.PiecesQuery;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.protocol.transaction.Transaction;
@@ -125,7 +126,7 @@ class RepairTest {
         var layer = new StorageLayer(StorageLayer.MEDIUM, 10, 11);
         ScriptedMachine liar = layer.liar(11);
         List<Piece> junk = HandCut.of(layer, 11).coded().pieces();
-        liar.on(PieceRequest.class, (sender, request) -> liar.send(sender, new Pieces(request.batch(), junk)));
+        liar.on(PiecesQuery.class, (sender, query) -> liar.sendPieces(sender, query, _ -> junk));
         IntStream.range(0, 200).forEach(i -> layer.certify(i % 4));
         layer.world.runFor(1000);
         SimNode node = layer.node(6);
@@ -156,7 +157,7 @@ class RepairTest {
         }
         layer.world.runFor(1000);
         SimNode node = layer.node(0);
-        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(Pieces.class));
+        SimNetwork.Rule noPieces = layer.world.links().drop(envelope -> envelope.carries(PiecesAnswer.class));
         node.wipe();
         layer.world.runFor(3000);
         assertThat(node.height()).isGreaterThan(layer.chain.tip().height() - 5);

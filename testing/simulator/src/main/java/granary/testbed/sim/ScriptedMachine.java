@@ -1,7 +1,14 @@
 package granary.testbed.sim;
 
+import granary.protocol.batch.Piece;
+import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.PieceRequest;
+import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesQuery;
+import granary.protocol.message.StorageMessage.StripePieces;
+import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.protocol.port.Host;
 import granary.protocol.port.Machine;
 import java.util.ArrayList;
@@ -9,7 +16,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that a test plays by hand. It remembers all that it receives, and answers as its script says. */
@@ -38,6 +47,20 @@ public final class ScriptedMachine implements Machine {
 
     public void sendToAll(Collection<? extends Peer> peers, Message message) {
         host().network().sendToAll(peers, message);
+    }
+
+    /** Answers as a storage node that has these pieces of each batch. An answer for many batches has only the first of each. */
+    public void sendPieces(Peer reader, PiecesQuery query, Function<Hash, List<Piece>> held) {
+        switch (query) {
+            case PieceRequest one -> send(reader, new Pieces(one.batch(), held.apply(one.batch())));
+            case StripeRequest many -> {
+                var byPlace = new TreeMap<Integer, Piece>();
+                many.batches()
+                        .forEach(wanted -> byPlace.put(
+                                byPlace.size(), held.apply(wanted.batch()).getFirst()));
+                send(reader, new StripePieces(many.request(), byPlace, 0));
+            }
+        }
     }
 
     public List<Received> received() {

@@ -112,7 +112,7 @@ final class Recording implements Observer {
     private void forceSnapshot(SimNode executor) {
         SimNetwork.Rule noPieces = ledger.world()
                 .links()
-                .drop(sent -> sent.to().equals(executor) && sent.carries(StorageMessage.Pieces.class));
+                .drop(sent -> sent.to().equals(executor) && sent.carries(StorageMessage.PiecesAnswer.class));
         ledger.world().runUntil(() -> executor.monitor().metric("snapshot.adopted") > 0);
         noPieces.lift();
     }

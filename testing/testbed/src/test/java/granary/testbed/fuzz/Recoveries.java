@@ -12,7 +12,7 @@ import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
 import granary.protocol.message.OperatorMessage.RootsRequest;
 import granary.protocol.message.StorageMessage.PieceRequest;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.port.Disk;
 import granary.protocol.port.Writes;
 import granary.protocol.transaction.Transaction;
@@ -96,7 +96,7 @@ final class Recoveries {
         SimNode learner = ledger.execution().getLast();
         SimNetwork.Rule noPieces = ledger.world()
                 .links()
-                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(Pieces.class));
+                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(PiecesAnswer.class));
         learner.wipe();
         ledger.world().runUntil(() -> learner.monitor().metric("snapshot.adopted") > 0);
         noPieces.lift();

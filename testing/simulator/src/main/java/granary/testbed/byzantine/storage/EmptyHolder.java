@@ -5,8 +5,6 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage;
-import granary.protocol.message.StorageMessage.PieceRequest;
-import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
@@ -36,14 +34,14 @@ public final class EmptyHolder extends ByzantineBehaviour {
             context.send(
                     context.genesis().ordering().nodes(),
                     Forgery.padded(context, signed, padded ? Acknowledgement.MAX_BATCHES - 1 : 0));
-        } else if (!(message instanceof Pieces)) {
+        } else if (!(message instanceof StorageMessage.PiecesAnswer)) {
             context.deliver(sender, message);
         }
     }
 
     @Override
     public void onOutgoing(List<Peer> to, Message message) {
-        if (!(message instanceof PieceRequest || message instanceof StorageMessage.StripeRequest)) {
+        if (!(message instanceof StorageMessage.PiecesQuery)) {
             context.send(to, message);
         }
     }

@@ -3,14 +3,17 @@ package granary.testbed.byzantine.storage;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.message.Message;
-import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.message.StorageMessage.StripePieces;
+import granary.protocol.message.StorageMessage.StripeRequest;
 import granary.testbed.byzantine.plan.LieVariant;
 import granary.testbed.byzantine.support.AdversaryContext;
 import granary.testbed.byzantine.support.ByzantineBehaviour;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,15 +44,18 @@ public final class WithholdingHolder extends ByzantineBehaviour {
     @Override
     public void onIncoming(Peer sender, Message message) {
         if (message instanceof PieceRequest request && !servesLate()) {
-            context.told();
-            if (context.variant(context.random().nextInt(), ANSWERS) == LieVariant.LATE_REFUSAL) {
-                context.sendAfter(
-                        context.random().nextLong(1 + context.share(MAX_LATE_MILLIS)),
-                        List.of(sender),
-                        new Pieces(request.batch(), List.of()));
-            }
+            withhold(sender, new Pieces(request.batch(), List.of()));
+        } else if (message instanceof StripeRequest request && !servesLate()) {
+            withhold(sender, new StripePieces(request.request(), Collections.emptySortedMap(), 0));
         } else {
             context.deliver(sender, message);
+        }
+    }
+
+    private void withhold(Peer reader, PiecesAnswer refusal) {
+        context.told();
+        if (context.variant(context.random().nextInt(), ANSWERS) == LieVariant.LATE_REFUSAL) {
+            context.sendAfter(context.random().nextLong(1 + context.share(MAX_LATE_MILLIS)), List.of(reader), refusal);
         }
     }
 
@@ -57,7 +63,7 @@ public final class WithholdingHolder extends ByzantineBehaviour {
     @Override
     public void onOutgoing(List<Peer> to, Message message) {
         switch (message) {
-            case Pieces _, StorageMessage.StripePieces _
+            case PiecesAnswer _
             when servesLate() -> {
                 context.told();
                 long nowMillis = context.host().clock().steadyMillis();
@@ -65,7 +71,7 @@ public final class WithholdingHolder extends ByzantineBehaviour {
                 context.sendAfter(
                         Math.min((nowMillis - sinceMillis) / RAMP, context.share(MAX_LATE_MILLIS)), to, message);
             }
-            case Pieces _, StorageMessage.StripePieces _, Forwarded _ -> context.told();
+            case PiecesAnswer _, Forwarded _ -> context.told();
             case Acknowledged _
             when context.variant(context.wallMillis() / TURN_MILLIS, AUDIENCES) == LieVariant.SOME_ORDERERS -> {
                 context.told();

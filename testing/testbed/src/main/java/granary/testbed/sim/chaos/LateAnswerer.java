@@ -53,7 +53,7 @@ final class LateAnswerer {
                 List.of(250, 500, 1_000);
             case ChainMessage.Blocks _ -> List.of(300, 1_300, 2_000);
             case ChainMessage.Headers _, ChainMessage.Tip _ -> List.of(500);
-            case StorageMessage.Pieces _ -> List.of(60, 2_000);
+            case StorageMessage.PiecesAnswer _ -> List.of(60, 2_000);
             case ExecutionMessage.Chunk _ -> List.of(1_000, 2_000, 8_000);
             case ClientMessage.Reply _ -> List.of(200);
             case ClientMessage.IndexReply _ -> List.of(600);

@@ -55,7 +55,7 @@ final class SnapshotFaults {
                         && envelope.carries(
                                 hasSnapshot.getAsBoolean()
                                         ? ExecutionMessage.Chunk.class
-                                        : StorageMessage.Pieces.class));
+                                        : StorageMessage.PiecesAnswer.class));
         chaos.repairAfter(HASTE_MILLIS * (executors.size() + 1), "starving " + learner, famine::lift);
         if (!executors.isEmpty()) {
             chaos.later(HASTE_MILLIS, () -> wipeInHaste(chaos, executors));
@@ -65,7 +65,7 @@ final class SnapshotFaults {
     static SimNetwork.Rule starve(ChaosContext chaos, SimNode learner) {
         return chaos.world()
                 .links()
-                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.Pieces.class));
+                .drop(envelope -> envelope.to().equals(learner) && envelope.carries(StorageMessage.PiecesAnswer.class));
     }
 
     private static void wipeIfAffordable(ChaosContext chaos, SimNode learner) {

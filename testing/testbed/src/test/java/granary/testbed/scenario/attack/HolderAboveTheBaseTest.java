@@ -43,7 +43,8 @@ class HolderAboveTheBaseTest {
         SimNetwork.Rule noPieces = world.links()
                 .drop(sent -> trouble == Trouble.LACKS_A_PIECE
                         && sent.to().equals(holder)
-                        && (sent.carries(StorageMessage.Store.class) || sent.carries(StorageMessage.Pieces.class)));
+                        && (sent.carries(StorageMessage.Store.class)
+                                || sent.carries(StorageMessage.PiecesAnswer.class)));
         world.runUntil(() -> holder.height() > 560);
         load.stop();
         load.finish();

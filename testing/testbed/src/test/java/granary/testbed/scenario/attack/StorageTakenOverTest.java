@@ -12,8 +12,7 @@ import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Acknowledged;
-import granary.protocol.message.StorageMessage.PieceRequest;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesQuery;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -79,9 +78,7 @@ class StorageTakenOverTest {
 
     private static void serve(Takeover ledger, BatchCode.Coded batch) {
         for (ScriptedMachine holder : ledger.puppets) {
-            holder.on(
-                    PieceRequest.class,
-                    (reader, request) -> holder.send(reader, new Pieces(request.batch(), batch.pieces())));
+            holder.on(PiecesQuery.class, (reader, query) -> holder.sendPieces(reader, query, _ -> batch.pieces()));
         }
     }
 

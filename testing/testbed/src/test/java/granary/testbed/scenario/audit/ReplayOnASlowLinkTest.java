@@ -6,7 +6,7 @@ import granary.execution.ledger.Ledger;
 import granary.member.audit.AuditReplay;
 import granary.member.audit.AuditReplay.Replayed;
 import granary.protocol.message.ChainMessage.Blocks;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.state.Seal;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimClient;
@@ -47,7 +47,7 @@ class ReplayOnASlowLinkTest {
             long takesMillis = envelope.message() instanceof Blocks(var segment)
                             && segment.blocks().size() >= 10
                     ? segmentMillis
-                    : envelope.carries(Pieces.class) ? pieceMillis : 0;
+                    : envelope.carries(PiecesAnswer.class) ? pieceMillis : 0;
             if (!envelope.to().equals(auditor) || takesMillis == 0) {
                 return 0;
             }

@@ -9,7 +9,7 @@ import granary.protocol.genesis.Timing;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ExecutionMessage.Chunk;
 import granary.protocol.message.ExecutionMessage.ChunkRequest;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimMessage;
 import granary.testbed.sim.SimNetwork;
@@ -92,7 +92,7 @@ class SlowNetworkTest {
         executor.crash();
         executor.wipe();
         world.links().drop(envelope -> {
-            if (envelope.to() != executor || !envelope.carries(Pieces.class)) {
+            if (envelope.to() != executor || !envelope.carries(PiecesAnswer.class)) {
                 world.after(delayMillis, () -> world.links().inject(envelope));
             }
             return true;
@@ -126,7 +126,7 @@ class SlowNetworkTest {
                 Chunk answer =
                         wanted instanceof ChunkQuery.Head ? new Chunk(request, 0, 1, oldOffer) : Chunk.refusal(request);
                 world.after(1, () -> world.links().inject(new SimMessage(liar, executor, answer)));
-            } else if (envelope.to() != executor || !envelope.carries(Pieces.class)) {
+            } else if (envelope.to() != executor || !envelope.carries(PiecesAnswer.class)) {
                 world.after(delayMillis, () -> world.links().inject(envelope));
             }
             return true;

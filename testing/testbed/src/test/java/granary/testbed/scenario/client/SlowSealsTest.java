@@ -7,7 +7,7 @@ import granary.protocol.batch.Piece;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.StorageMessage.Forwarded;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
 import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.SimMessage;
@@ -35,7 +35,7 @@ class SlowSealsTest {
         List<SimNode> liars = liars();
         world.links()
                 .drop(envelope -> liars.contains(envelope.from())
-                        && (envelope.carries(Forwarded.class) || envelope.carries(Pieces.class)));
+                        && (envelope.carries(Forwarded.class) || envelope.carries(PiecesAnswer.class)));
 
         assertIsRead(1);
     }

@@ -10,7 +10,7 @@ import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
-import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Verifier;
 import granary.testbed.byzantine.plan.Lie;
@@ -135,7 +135,7 @@ class EveryLieTest {
         SimNetwork.Rule noReplay = fixture.world()
                 .links()
                 .drop(envelope ->
-                        envelope.carries(Pieces.class) && envelope.to().is(learner.id()));
+                        envelope.carries(PiecesAnswer.class) && envelope.to().is(learner.id()));
         learner.wipe();
         fixture.runUntil("a snapshot", () -> learner.monitor().metric("snapshot.adopted") > adopted);
         noReplay.lift();

@@ -17,6 +17,8 @@ import granary.protocol.message.OrderingMessage.Cast;
 import granary.protocol.message.OrderingMessage.Proposal;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
+import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.state.Attestation;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.sim.NetworkSize;
@@ -92,11 +94,12 @@ class ThreeDangersTest {
         fixture.world()
                 .links()
                 .drop(envelope ->
-                        envelope.carries(Pieces.class) && envelope.to().isIn(Layer.STORAGE));
+                        envelope.carries(PiecesAnswer.class) && envelope.to().isIn(Layer.STORAGE));
         var served = new ArrayList<Piece>();
         fixture.overhear(message -> {
             switch (message) {
                 case Pieces pieces -> served.addAll(pieces.pieces());
+                case StripePieces many -> served.addAll(many.pieces().values());
                 case Forwarded forwarded -> forwarded.pieces().forEach(store -> served.add(store.piece()));
                 default -> {}
             }

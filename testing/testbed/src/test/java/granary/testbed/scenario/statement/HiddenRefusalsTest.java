@@ -48,7 +48,7 @@ class HiddenRefusalsTest {
         indexed.runUntil("a chain worth a snapshot", () -> executor.height() > 30);
         SimNetwork.Rule noReplay = indexed.world
                 .links()
-                .drop(envelope -> envelope.carries(StorageMessage.Pieces.class)
+                .drop(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class)
                         && envelope.to().equals(executor));
         executor.wipe();
         indexed.runUntil("a snapshot", () -> executor.monitor().metric("snapshot.adopted") > 0);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.index.IndexMode;
 import granary.protocol.message.ExecutionMessage;
-import granary.protocol.message.StorageMessage;
 import granary.protocol.transaction.TransactionBody;
 import granary.testbed.byzantine.plan.Lie;
 import granary.testbed.sim.NetworkSize;
@@ -129,8 +128,7 @@ class IndexRepairTest {
         return indexed.world
                 .links()
                 .drop(envelope -> envelope.from().equals(indexer)
-                        && envelope.message() instanceof StorageMessage.PieceRequest request
-                        && request.expiryMillis() < cutMillis);
+                        && envelope.asksForPiece(request -> request.expiryMillis() < cutMillis));
     }
 
     private static void awaitWhole(IndexedLedger indexed, SimNode indexer) {

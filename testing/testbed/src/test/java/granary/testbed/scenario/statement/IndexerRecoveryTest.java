@@ -192,7 +192,7 @@ class IndexerRecoveryTest {
         indexed.runUntil("a chain worth a snapshot", () -> indexer.height() > 30);
         SimNetwork.Rule noReplay = indexed.world
                 .links()
-                .drop(envelope -> envelope.carries(StorageMessage.Pieces.class)
+                .drop(envelope -> envelope.carries(StorageMessage.PiecesAnswer.class)
                         && envelope.to().equals(indexer));
         indexer.wipe();
         indexed.runUntil("a snapshot", () -> indexer.monitor().metric("snapshot.adopted") > 0);
@@ -207,8 +207,7 @@ class IndexerRecoveryTest {
         var _ = indexed.world
                 .links()
                 .drop(envelope -> envelope.from().isIn(Layer.EXECUTION)
-                        && envelope.message() instanceof StorageMessage.PieceRequest request
-                        && request.expiryMillis() <= expiryMillis);
+                        && envelope.asksForPiece(request -> request.expiryMillis() <= expiryMillis));
     }
 
     private static void assertReplayedNoEntry(IndexedLedger indexed, SimNode indexer) {

@@ -262,7 +262,7 @@ class FalseHistoryTest {
 
     private SimNetwork.Rule starve(SimNode executor) {
         return world.links()
-                .drop(sent -> sent.to().equals(executor) && sent.message() instanceof StorageMessage.Pieces);
+                .drop(sent -> sent.to().equals(executor) && sent.message() instanceof StorageMessage.PiecesAnswer);
     }
 
     /** Returns empty blocks that branch off above that height, with a finalization by the founding orderers. */

@@ -54,7 +54,7 @@ class PieceHandoverTest {
                 .links()
                 .delay(sent -> sent.from().equals(slow)
                                 && sent.to().equals(newcomer)
-                                && sent.carries(StorageMessage.Pieces.class)
+                                && sent.carries(StorageMessage.PiecesAnswer.class)
                         ? millis
                         : 0);
 
@@ -112,8 +112,9 @@ class PieceHandoverTest {
         SimNetwork.Rule bareQuorum = world.links()
                 .drop(sent -> passedOver.contains(sent.to()) && sent.message() instanceof StorageMessage.Store);
         SimNetwork.Rule noRepair = world.links()
-                .drop(sent -> sent.to().isIn(Layer.STORAGE) && sent.message() instanceof StorageMessage.Pieces);
-        world.links().drop(sent -> liars.contains(sent.from()) && sent.message() instanceof StorageMessage.Pieces);
+                .drop(sent -> sent.to().isIn(Layer.STORAGE) && sent.message() instanceof StorageMessage.PiecesAnswer);
+        world.links()
+                .drop(sent -> liars.contains(sent.from()) && sent.message() instanceof StorageMessage.PiecesAnswer);
         Answer.Saved saved = ledger.save(ledger.transfer(0, 1, 5));
         assertThat(ledger.signersOf(saved).filter(SimNode::isHonest))
                 .hasSize(20)
@@ -139,7 +140,7 @@ class PieceHandoverTest {
         List<NodeId> seats = world.epoch().storage().nodes().subList(0, 3);
         SimAmendment doomed = ledger.replacing(seats);
         List<SimNode> dying = doomed.newcomers();
-        world.links().drop(sent -> dying.contains(sent.to()) && sent.message() instanceof StorageMessage.Pieces);
+        world.links().drop(sent -> dying.contains(sent.to()) && sent.message() instanceof StorageMessage.PiecesAnswer);
         doomed.enact();
         dying.forEach(SimNode::crash);
         world.runFor(2000);

@@ -1,0 +1,160 @@
+package granary.protocol.follow;
+
+import granary.protocol.batch.Piece;
+import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.NodeId;
+import granary.protocol.genesis.Peer;
+import granary.protocol.message.StorageMessage.StripePieces;
+import granary.protocol.message.StorageMessage.StripeRequest;
+import granary.protocol.port.Host;
+import granary.protocol.request.OpenRequest;
+import granary.protocol.request.Request;
+import granary.protocol.request.Requester;
+import granary.protocol.verify.Fault;
+import granary.protocol.verify.FetchedBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Fetches the pieces of many batches with one request to each storage node. A thin batch costs both ends far more in messages
+ * than in bytes. It hedges as a single fetch does, for the batch that lacks most, but gives up in the end: an answer has only its sender's own
+ * pieces, and no leaver gives one.
+ */
+final class BulkFetch implements Request {
+    /** After so many timeouts a fetch of many batches gives up those that are left. Every storage node has been asked by then. */
+    private static final int MAX_TIMEOUTS = 4;
+
+    private final Host host;
+    private final int holders;
+    private final List<WantedBatch> batches;
+    private final StripeRequest request;
+    private final Consumer<List<FetchedBatch>> fetched;
+    private final Consumer<List<WantedBatch>> ended;
+    private final List<NodeId> signers = new ArrayList<>();
+    private final List<NodeId> others = new ArrayList<>();
+    private final List<WantedBatch> left;
+    private final OpenRequest open;
+    private int timeoutsPassed;
+
+    /**
+     * @param fetched is given the batches that each answer completes
+     * @param ended is called once, after that, with those that were given up
+     */
+    BulkFetch(
+            Host host,
+            Requester requester,
+            Committee storage,
+            long number,
+            List<WantedBatch> batches,
+            Consumer<List<FetchedBatch>> fetched,
+            Consumer<List<WantedBatch>> ended) {
+        this.host = host;
+        this.batches = batches;
+        this.fetched = fetched;
+        this.ended = ended;
+        holders = storage.size();
+        left = new ArrayList<>(batches);
+        request = new StripeRequest(
+                number, batches.stream().map(WantedBatch::request).toList());
+        var signed = new int[holders];
+        batches.forEach(batch -> batch.certified.holders().forEach(holder -> signed[holder]++));
+        int mostSigned = Arrays.stream(signed).max().orElse(0);
+        storage.nodes().stream()
+                .sorted(Comparator.comparingInt(batches.getFirst()::pieceOf))
+                .forEach(node -> (2 * signed[node.index()] >= mostSigned ? signers : others).add(node));
+        open = requester.open(this);
+    }
+
+    void start() {
+        open.start();
+    }
+
+    @Override
+    public List<NodeId> candidates() {
+        return signers;
+    }
+
+    @Override
+    public List<NodeId> lastResorts() {
+        return others;
+    }
+
+    @Override
+    public int width(int timeouts) {
+        return PieceFetcher.width(
+                timeouts, left.stream().mapToInt(WantedBatch::lacking).max().orElse(0), holders);
+    }
+
+    @Override
+    public long bytes() {
+        return batches.stream().mapToLong(batch -> batch.header().length()).sum();
+    }
+
+    @Override
+    public void sendTo(List<Peer> peers) {
+        host.monitor().count("pieces.bulk_requests", peers.size());
+        host.network().sendToAll(peers, request);
+    }
+
+    @Override
+    public void timedOut() {
+        if (++timeoutsPassed >= MAX_TIMEOUTS) {
+            open.cancel();
+            ended.accept(left);
+        }
+    }
+
+    void receive(NodeId holder, StripePieces answer) {
+        if (!open.answered(holder)) {
+            return;
+        }
+        if (answer.busyMillis() > 0) {
+            open.busy(holder, answer.busyMillis());
+            return;
+        }
+        Optional<Fault> fault = take(answer.pieces());
+        List<FetchedBatch> complete = left.stream()
+                .filter(batch -> batch.lacking() == 0)
+                .map(WantedBatch::fetched)
+                .toList();
+        left.removeIf(batch -> batch.lacking() == 0);
+        if (fault.isPresent()) {
+            open.lied(holder, fault.get());
+        } else if (left.stream().allMatch(batch -> batch.isDoneWith(holder))) {
+            open.served(holder);
+        } else {
+            if (left.stream().anyMatch(batch -> !batch.isDoneWith(holder) && batch.isSignedBy(holder))) {
+                host.monitor().count("pieces.refused", 1);
+            }
+            open.refused(holder);
+        }
+        if (left.isEmpty()) {
+            PieceFetcher.finish(open, host.monitor());
+        }
+        if (!complete.isEmpty()) {
+            fetched.accept(complete);
+        }
+        if (left.isEmpty()) {
+            ended.accept(left);
+        }
+    }
+
+    private Optional<Fault> take(Map<Integer, Piece> byPlace) {
+        for (Map.Entry<Integer, Piece> sent : byPlace.entrySet()) {
+            if (sent.getKey() >= batches.size()) {
+                return Optional.of(Fault.BAD_PIECE);
+            }
+            WantedBatch batch = batches.get(sent.getKey());
+            Optional<Fault> fault = batch.lacking() == 0 ? Optional.empty() : batch.take(List.of(sent.getValue()));
+            if (fault.isPresent()) {
+                return fault;
+            }
+        }
+        return Optional.empty();
+    }
+}
