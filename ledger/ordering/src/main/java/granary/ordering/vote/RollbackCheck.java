@@ -53,7 +53,7 @@ public final class RollbackCheck {
      * How far the check has come. It begins in {@code ASKING}.
      *
      * <ul>
-     *   <li>{@code ASKING} to {@code PASSING}, once enough peers have answered to make a quorum with this node.
+     *   <li>{@code ASKING} to {@code PASSING}, once enough peers have answered to make a quorum, with this node if it has a seat.
      *   <li>Any stage to {@code LOST}, when the disk is empty or records a loss, when the vote mark does not vouch for
      *       it, or when a peer shows a vote of this node's, above its fence, that the disk lacks.
      *   <li>{@code LOST} to {@code PASSING}, once a quorum of peers that have lost nothing have answered.
@@ -105,10 +105,11 @@ public final class RollbackCheck {
         return stage;
     }
 
+    /** A newcomer has no seat, so it is no part of the quorum. */
     public int answersMissing() {
         return stage == Stage.LOST
                 ? orderers.quorum() - answeredIntact.cardinality()
-                : orderers.quorum() - 1 - answered.cardinality();
+                : orderers.quorum() - (identity.isSeated() ? 1 : 0) - answered.cardinality();
     }
 
     /** A node that knows its fence but has not reached it could answer too low, and let a peer vote twice. */

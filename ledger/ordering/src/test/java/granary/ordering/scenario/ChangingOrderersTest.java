@@ -65,6 +65,25 @@ class ChangingOrderersTest {
                         assertThat(orderer.monitor().counts().keySet()).noneMatch(name -> name.contains("unexpected")));
     }
 
+    /** Two orderers may both be behind, and only a node with a seat makes a quorum with them (B2713). */
+    @Test
+    void aRestartedNewcomerIsReadyOnlyOnceAWholeQuorumHasNamedTheTip() {
+        SimNode newcomer = boundary.replacing(3).begin().newcomers().getFirst();
+        world.links()
+                .hold(envelope -> envelope.message() instanceof MembershipMessage.Notice notice
+                        && !notice.ready().isEmpty());
+        world.runUntil(newcomer::isReady);
+        SimNetwork.Rule unheard = world.links()
+                .drop(envelope -> envelope.carries(OrderingMessage.StartAnswer.class)
+                        && boundary.orderers().subList(0, 2).contains(envelope.from()));
+
+        newcomer.restart();
+
+        assertThat(world.reaches(newcomer::isReady, 3000)).isFalse();
+        unheard.lift();
+        world.runUntil(newcomer::isReady, 1000);
+    }
+
     @Test
     void aDeadOrdererIsExpelledAndItsSeatIsFilledLater() {
         boundary.orderer(3).crash();
