@@ -247,6 +247,28 @@ tests:
               summary: "d has been catching up or refilling for 15 minutes."
               runbook: docs/operations.md#node-not-ready
 
+  - name: of three ready nodes, a rereads a large disk, b sticks in that, and c is verified
+    interval: 1m
+    input_series:
+      - {series: 'granary_state{job="granary", instance="a", state="ready"}', values: 1x59}
+      - {series: 'granary_verified{job="granary", instance="a"}', values: 0x59}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="a"}', values: 0+9x59}
+      - {series: 'granary_state{job="granary", instance="b", state="ready"}', values: 1x59}
+      - {series: 'granary_verified{job="granary", instance="b"}', values: 0x59}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="b"}', values: 0+9x19 171x39}
+      - {series: 'granary_state{job="granary", instance="c", state="ready"}', values: 1x59}
+      - {series: 'granary_verified{job="granary", instance="c"}', values: 1x59}
+      - {series: 'granary_start_check_bytes_total{job="granary", instance="c"}', values: 171x59}
+    alert_rule_test:
+      - {alertname: GranaryNodeNotVerified, eval_time: 30m}
+      - alertname: GranaryNodeNotVerified
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: granary, instance: b}
+            exp_annotations:
+              summary: "b is ready, but has come no nearer to being verified for 15 minutes."
+              runbook: docs/operations.md#node-not-ready
+
   - name: a file of history and a pack are damaged (B2354)
     interval: 1m
     input_series:

@@ -125,7 +125,7 @@ groups:
           summary: "{{ $labels.instance }} has halted, and signs nothing."
           runbook: docs/operations.md#node-halted
 
-      # After every start a node rereads its disk, which may take hours. That does not count while it works and the reading goes on.
+      # After a loss a node rereads its disk before it is ready, which may take hours. That does not count while the reading goes on.
       - alert: GranaryNodeNotReady
         expr: |
           max by (job, instance) (
@@ -137,6 +137,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has been catching up or refilling for 15 minutes."
+          runbook: docs/operations.md#node-not-ready
+
+      # After any other start it is ready at once, and rereads its disk before it is verified.
+      - alert: GranaryNodeNotVerified
+        expr: |
+          max by (job, instance) (
+            (granary_state{state="ready"} == 1 and on (job, instance) granary_verified == 0) unless on (job, instance) (
+              rate(granary_start_check_bytes_total[2m]) > 0 unless on (job, instance) changes(process_start_time_seconds[1h]) > 2)
+          )
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is ready, but has come no nearer to being verified for 15 minutes."
           runbook: docs/operations.md#node-not-ready
 
       - alert: GranaryNodeBehind

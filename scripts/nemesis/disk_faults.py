@@ -1,4 +1,4 @@
-"""The faults of nodes' disks. A layer may lose its next disk at the very moment when the last node says that it is ready."""
+"""The faults of nodes' disks. A layer may lose its next disk at the very moment when the last node says that it is verified."""
 
 import shutil
 import signal

@@ -182,7 +182,7 @@ public final class ExecutionNode implements NodeMachine {
             chain.leave();
             return;
         }
-        if (identity.isSeated() && chain.status().isLost()) {
+        if (identity.isSeated() && chain.status().wasLostAtStart()) {
             host.monitor().count("disk_losses", 1);
             host.monitor()
                     .warn(
@@ -271,11 +271,10 @@ public final class ExecutionNode implements NodeMachine {
         if (haltedBecause != null) {
             return new NodeStatus(NodeStatus.State.HALTED, lastHeight, haltedBecause);
         }
-        NodeStatus status = history.amend(chain.status().amend(ledgerStatus.of(replica, lastHeight)));
-        return lackOf(heap)
-                .map(lack -> status.detail().isEmpty() ? lack : status.detail() + "; " + lack)
-                .map(detail -> new NodeStatus(status.state(), status.height(), detail))
-                .orElse(status);
+        NodeStatus status = history.amend(
+                chain.status().amend(ledgerStatus.of(replica, lastHeight)),
+                chain.status().wasLostAtStart());
+        return lackOf(heap).map(status::adding).orElse(status);
     }
 
     private Optional<String> lackOf(HeapRequirement needed) {
@@ -293,7 +292,7 @@ public final class ExecutionNode implements NodeMachine {
         if (!needed.isMetBy(heapBytes)) {
             return lackOf(needed);
         }
-        if (status.state() != NodeStatus.State.READY || !isComplete()) {
+        if (!status.verified() || !isComplete()) {
             return Optional.of(status.detail());
         }
         return attestor.lastSeal().isEmpty()

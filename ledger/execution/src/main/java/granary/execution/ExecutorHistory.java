@@ -100,8 +100,8 @@ final class ExecutorHistory {
         return status.isIntact() && checkpoints().isIntact();
     }
 
-    NodeStatus amend(NodeStatus own) {
-        NodeStatus amended = status.amend(own);
+    NodeStatus amend(NodeStatus own, boolean hasMetLoss) {
+        NodeStatus amended = status.amend(own, hasMetLoss);
         return amended.state() == NodeStatus.State.READY && !checkpoints().isIntact()
                 ? new NodeStatus(
                         NodeStatus.State.REFILLING, own.height(), "it is fetching the checkpoint files that it lacks")

@@ -101,14 +101,12 @@ public final class OrderingNode implements NodeMachine {
 
     @Override
     public NodeStatus status() {
-        return history.amend(role.status());
+        return history.amend(role.status(), voteSigner.hasMetLoss());
     }
 
     @Override
     public Optional<String> obstacleTo(Charter charter) {
-        return Optional.of(status())
-                .filter(status -> status.state() != NodeStatus.State.READY)
-                .map(NodeStatus::detail);
+        return Optional.of(status()).filter(status -> !status.verified()).map(NodeStatus::detail);
     }
 
     @Override

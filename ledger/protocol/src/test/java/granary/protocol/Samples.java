@@ -248,8 +248,9 @@ public final class Samples {
                 new ClientMessage.Lookup(3, ACCOUNT_3.key(), 2),
                 new ClientMessage.Found(3, SEAL, ACCOUNT_3.proven()),
                 new OperatorMessage.StatusRequest(3),
-                new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L)), "1.2.3"),
-                new OperatorMessage.Status(3, NodeStatus.ready(2), new TreeMap<>(), "1.2.3", MembershipSamples.STATUS),
+                new OperatorMessage.Status(3, NodeStatus.verifiedAt(2), new TreeMap<>(Map.of("view", 4L)), "1.2.3"),
+                new OperatorMessage.Status(
+                        3, NodeStatus.verifiedAt(2), new TreeMap<>(), "1.2.3", MembershipSamples.STATUS),
                 MembershipSamples.NOTICE,
                 new MembershipMessage.DirectoryRequest(1, Hash.ZERO),
                 new MembershipMessage.DirectoryPage(Hash.ZERO, MembershipSamples.CONTENTS),
@@ -272,7 +273,9 @@ public final class Samples {
                 new OperatorMessage.RecordsRequest(6, 1),
                 new OperatorMessage.Records(6, SEAL, List.of(RECEIPT.block())),
                 new OperatorMessage.StateRequest(),
-                new OperatorMessage.OwnState(NodeStatus.State.REFILLING),
+                new OperatorMessage.OwnState(NodeStatus.State.REFILLING, false),
+                new OperatorMessage.OwnState(NodeStatus.State.READY, false),
+                new OperatorMessage.OwnState(NodeStatus.State.READY, true),
                 new OperatorMessage.EvidenceRequest(5, 0),
                 new OperatorMessage.EvidenceItem(5, DOUBLE_VOTE),
                 new OperatorMessage.EvidenceItem(5, null));

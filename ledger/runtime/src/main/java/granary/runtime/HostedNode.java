@@ -4,6 +4,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.port.NodeIdentity;
 import granary.runtime.disk.GroupCommitDisk;
 import granary.runtime.metrics.ObservedNode;
@@ -53,7 +54,7 @@ record HostedNode(
     }
 
     @Override
-    public CompletableFuture<Map<NodeId, NodeStatus.State>> pollPeers() {
+    public CompletableFuture<Map<NodeId, OwnState>> pollPeers() {
         return CompletableFuture.completedFuture(dispatcher).thenComposeAsync(NodeDispatcher::pollPeers, loop);
     }
 

@@ -104,19 +104,21 @@ final class NodeDispatcher implements LinkListener {
         return new Connections(nodes, links.clients(), links.unsentBytes());
     }
 
-    CompletableFuture<Map<NodeId, NodeStatus.State>> pollPeers() {
+    CompletableFuture<Map<NodeId, OwnState>> pollPeers() {
         if (links.roster().self().equals(self)) {
-            peerPoll.heard(self, status().state());
+            peerPoll.heard(self, stateOf(status()));
         }
         return peerPoll.take();
     }
 
-    /** Whether more peers of this layer say that they are ready than may be faulty. A halted node can ask too. */
+    /** Whether more peers of this layer say that they are verified than may be faulty. A halted node can ask too. */
     CompletableFuture<Boolean> peersCanReplaceHistory() {
         Committee layer = links.roster().directory().epoch().committee(self.layer());
         return pollPeers()
                 .thenApply(states -> layer.nodes().stream()
-                                .filter(node -> !node.equals(self) && states.get(node) == NodeStatus.State.READY)
+                                .filter(node -> !node.equals(self)
+                                        && states.containsKey(node)
+                                        && states.get(node).verified())
                                 .count()
                         > layer.faults());
     }
@@ -177,8 +179,8 @@ final class NodeDispatcher implements LinkListener {
             snapshot.put(OperatorClient.WALL_CLOCK_METRIC, System.currentTimeMillis());
             links.send(sender, new Status(request, status(), snapshot, Release.VERSION, lastMembership));
         } else if (message instanceof StateRequest) {
-            links.send(sender, new OwnState(lastStatus.state()));
-        } else if (message instanceof OwnState(var state)) {
+            links.send(sender, stateOf(lastStatus));
+        } else if (message instanceof OwnState state) {
             if (sender instanceof NodeId node) {
                 peerPoll.heard(node, state);
             }
@@ -187,11 +189,18 @@ final class NodeDispatcher implements LinkListener {
         }
     }
 
+    private static OwnState stateOf(NodeStatus status) {
+        return new OwnState(status.state(), status.verified());
+    }
+
     private NodeStatus status() {
         tell(machine -> {
             NodeStatus status = unlessDiskIsStuck(machine.status());
             if (status.state() != lastStatus.state()) {
                 LOG.info("{} is {} at height {}. {}", self, status.state(), status.height(), status.detail());
+            }
+            if (status.verified() && !lastStatus.verified()) {
+                LOG.info("{} is verified: it has read all its data since its start", self);
             }
             lastStatus = status;
             note(machine.report());

@@ -6,7 +6,6 @@ import granary.protocol.genesis.Role;
 import granary.protocol.genesis.Seat;
 import granary.protocol.membership.Directory;
 import granary.protocol.membership.DiskMembership;
-import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.DiskDamagedException;
 import granary.protocol.port.DiskHeader;
@@ -269,7 +268,7 @@ public final class NodeHost implements AutoCloseable {
 
     private void review(UnreplacedFiles files) {
         files.review(
-                disk != null && dispatcher.lastStatus().state() == NodeStatus.State.READY,
+                disk != null && dispatcher.lastStatus().verified(),
                 () -> CompletableFuture.completedFuture(dispatcher)
                         .thenComposeAsync(NodeDispatcher::peersCanReplaceHistory, loop)
                         .completeOnTimeout(false, 2 * RETRY_MILLIS, TimeUnit.MILLISECONDS)

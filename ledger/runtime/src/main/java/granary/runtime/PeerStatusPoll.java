@@ -1,7 +1,7 @@
 package granary.runtime;
 
 import granary.protocol.genesis.NodeId;
-import granary.protocol.message.NodeStatus.State;
+import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.message.OperatorMessage.StateRequest;
 import granary.runtime.link.Links;
 import io.netty.channel.EventLoop;
@@ -23,7 +23,7 @@ final class PeerStatusPoll {
 
     private final EventLoop loop;
     private final Links links;
-    private final Map<NodeId, State> reportedStates = new HashMap<>();
+    private final Map<NodeId, OwnState> reportedStates = new HashMap<>();
     private final Set<NodeId> awaited = new HashSet<>();
     private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
     private long dueNanos = System.nanoTime();
@@ -34,7 +34,7 @@ final class PeerStatusPoll {
     }
 
     /** Returns the peers' states, and polls again unless the last poll was recent. */
-    CompletableFuture<Map<NodeId, State>> take() {
+    CompletableFuture<Map<NodeId, OwnState>> take() {
         if (System.nanoTime() - dueNanos >= 0) {
             dueNanos = System.nanoTime() + LEAST_GAP_NANOS;
             round = new CompletableFuture<>();
@@ -45,7 +45,7 @@ final class PeerStatusPoll {
         return round.thenApply(_ -> new HashMap<>(reportedStates));
     }
 
-    void heard(NodeId node, State state) {
+    void heard(NodeId node, OwnState state) {
         reportedStates.put(node, state);
         stopAwaiting(node);
     }

@@ -96,6 +96,6 @@ public final class Probe implements NodeMachine {
 
     @Override
     public NodeStatus status() {
-        return NodeStatus.ready(7);
+        return NodeStatus.verifiedAt(7);
     }
 }

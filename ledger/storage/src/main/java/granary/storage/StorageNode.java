@@ -27,6 +27,7 @@ import granary.protocol.port.HostScope;
 import granary.protocol.port.NodeIdentity;
 import granary.protocol.port.NodeMachine;
 import granary.protocol.volume.DatabaseCheck;
+import granary.protocol.volume.StartCheck;
 import granary.storage.accept.AbsenceDetector;
 import granary.storage.accept.StorageReadiness;
 import granary.storage.pack.Packs;
@@ -66,6 +67,7 @@ public final class StorageNode implements NodeMachine {
     private final DatabaseCheck databaseCheck;
     private final SharedRepairRate repairRate;
     private final VolumeRepairer volumeRepairer;
+    private final VolumeCatalogue catalogue;
     private final VolumePacker packer;
     private final EvidenceStore evidenceStore;
     private final EvidenceServer evidence;
@@ -87,7 +89,7 @@ public final class StorageNode implements NodeMachine {
         evidence = new EvidenceServer(host, evidenceStore);
         readiness = new StorageReadiness(identity, host, disk, pieceStore, missing);
         var packs = new Packs(identity, disk.files());
-        var catalogue = new VolumeCatalogue(identity.genesis().volumes(), host.monitor(), disk, packs);
+        catalogue = new VolumeCatalogue(identity.genesis().volumes(), host.monitor(), disk, packs);
         retention = new RetentionTracker(
                 identity,
                 upkeep.host(),
@@ -217,7 +219,10 @@ public final class StorageNode implements NodeMachine {
                         NodeStatus.State.CATCHING_UP,
                         pieceStore.followed().height(),
                         "it has left, and only serves its pieces")
-                : withVolumes(readiness.status());
+                : StartCheck.amend(
+                        withVolumes(readiness.status()),
+                        hasReadAll(),
+                        readiness.hasMetLoss() || catalogue.hasLacked() || databaseCheck.hasMetDamage());
     }
 
     /** It may lack the present epoch's pieces, since under load a newcomer might never catch up with those. */
@@ -231,15 +236,16 @@ public final class StorageNode implements NodeMachine {
 
     @Override
     public boolean isComplete() {
-        return databaseCheck.hasPassed() && retention.isComplete() && packer.isIntactThrough(openingHeight);
+        return hasReadAll() && retention.isComplete() && !packer.lacksVolumeThrough(openingHeight);
+    }
+
+    private boolean hasReadAll() {
+        return databaseCheck.hasPassed() && packer.hasReadFiles();
     }
 
     /** A node that lacks a closed volume counts as faulty, although it signs. */
     private NodeStatus withVolumes(NodeStatus recent) {
-        if (recent.state() == NodeStatus.State.READY && !databaseCheck.hasPassed()) {
-            return new NodeStatus(NodeStatus.State.REFILLING, recent.height(), "checking its database");
-        }
-        boolean lacksVolumes = recent.state() == NodeStatus.State.READY && !packer.isIntactThrough(Long.MAX_VALUE);
+        boolean lacksVolumes = recent.state() == NodeStatus.State.READY && packer.lacksVolumeThrough(Long.MAX_VALUE);
         String volumes = packer.detail();
         String detail = volumes.isEmpty() || recent.detail().isEmpty()
                 ? volumes + recent.detail()

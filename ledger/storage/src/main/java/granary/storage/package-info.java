@@ -64,7 +64,7 @@
  *   <li>For each batch ordered up to the last block followed, the database or a pack has either its piece, or the 20 pieces that
  *       prove it wrongly coded, or a note to repair it or its volume. Each write keeps this true, so any crash does.
  *   <li>A node signs nothing until it has reached the tip in this incarnation. It is not ready while it owes a
- *       piece that it signed for, or lacks a closed volume.
+ *       piece that it signed for, or lacks a closed volume. It is not verified until it has also read all its data.
  *   <li>After any start, a node is not ready until it has followed the chain past the expiry of anything that it can
  *       have signed before ({@code OldPromises}), and durably has every piece up to there. It may sign meanwhile.
  *   <li>Serving waits for nothing, and repair needs only serving, so no number of recovering nodes can deadlock.

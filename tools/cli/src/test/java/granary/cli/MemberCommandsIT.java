@@ -278,7 +278,7 @@ class MemberCommandsIT {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(2);
+            return NodeStatus.verifiedAt(2);
         }
 
         @Override
@@ -306,7 +306,7 @@ class MemberCommandsIT {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(1);
+            return NodeStatus.verifiedAt(1);
         }
 
         @Override

@@ -387,7 +387,7 @@ public final class LocalNetwork implements AutoCloseable {
         processes.signal("CONT", roster.holdersOf(nodes));
     }
 
-    /** Waits, and returns the nodes that are still not ready. It does not wait for one whose process has ended. */
+    /** Waits, and returns the nodes that are still not ready and verified, since the caller may wipe one next. It does not wait for one whose process has ended. */
     public List<NodeId> awaitReady(Collection<NodeId> nodes, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         List<NodeId> waiting = notReady(nodes);
@@ -451,9 +451,10 @@ public final class LocalNetwork implements AutoCloseable {
         ports.close();
     }
 
+    /** A node that is ready but not verified is among these. */
     public List<NodeId> notReady(Collection<NodeId> nodes) {
         return status(nodes, Duration.ofSeconds(1)).stream()
-                .filter(report -> !report.isReady())
+                .filter(report -> !report.verified())
                 .map(NodeReport::node)
                 .toList();
     }

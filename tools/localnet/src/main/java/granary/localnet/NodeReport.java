@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param dataDir empty where only the node's owner knows it
  * @param state the state that the node reports, or else stopped, paused, unreachable or other-release
  * @param height zero if the node did not answer
+ * @param verified whether the node says that it is ready and has read all its data since its start
  * @param version the release that the node says it runs
  */
 public record NodeReport(
@@ -32,6 +33,7 @@ public record NodeReport(
         long height,
         String detail,
         SortedMap<String, Long> metrics,
+        boolean verified,
         Optional<String> version,
         Optional<MembershipStatus> membership) {
     public static final String STOPPED = "stopped";
@@ -57,10 +59,10 @@ public record NodeReport(
             long height,
             String detail,
             SortedMap<String, Long> metrics) {
-        this(node, pid, dataDir, address, state, height, detail, metrics, Optional.empty(), Optional.empty());
+        this(node, pid, dataDir, address, state, height, detail, metrics, false, Optional.empty(), Optional.empty());
     }
 
-    /** Adds the version from the node's answer. Without an answer, it says whether another release is the reason. */
+    /** Adds the version, and whether it is verified, from the node's answer. Without an answer, it says whether another release is the reason. */
     public NodeReport withRelease(@Nullable Status answer, OperatorClient asker) {
         if (answer != null) {
             return new NodeReport(
@@ -72,6 +74,7 @@ public record NodeReport(
                     height,
                     detail,
                     metrics,
+                    isReady() && answer.status().verified(),
                     Optional.of(answer.version()),
                     Optional.ofNullable(answer.membership()));
         }

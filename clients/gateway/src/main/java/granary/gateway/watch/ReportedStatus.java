@@ -13,7 +13,10 @@ public record ReportedStatus(NodeStatus status, long dueHeight) {
     public ReportedStatus {
         String detail = status.detail();
         status = new NodeStatus(
-                status.state(), status.height(), detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)));
+                status.state(),
+                status.height(),
+                detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)),
+                status.verified());
     }
 
     /** Returns whether the node signs and serves at the tip, though it may still lack older history. */

@@ -44,12 +44,12 @@ class LayerHealthTest {
 
     @BeforeEach
     void allAreReady() {
-        IntStream.range(0, 7).forEach(index -> says(index, NodeStatus.ready(DUE_HEIGHT + 3)));
+        IntStream.range(0, 7).forEach(index -> says(index, NodeStatus.verifiedAt(DUE_HEIGHT + 3)));
     }
 
     @Test
     void boastOfAGreatHeightMakesNobodyElseLookBehind() {
-        says(0, NodeStatus.ready(Long.MAX_VALUE));
+        says(0, NodeStatus.verifiedAt(Long.MAX_VALUE));
 
         assertThat(conditions()).containsOnly(HEALTHY);
         assertThat(health().faultsToSpare()).isEqualTo(2);
@@ -57,7 +57,7 @@ class LayerHealthTest {
 
     @Test
     void eachKindOfTroubleUsesUpTheMargin() {
-        says(0, NodeStatus.ready(DUE_HEIGHT - 1));
+        says(0, NodeStatus.verifiedAt(DUE_HEIGHT - 1));
         says(1, new NodeStatus(NodeStatus.State.REFILLING, DUE_HEIGHT, "lacks old blocks"));
         reportedStatuses.remove(NodeId.ordering(2));
         assertThat(health().faultsToSpare()).isEqualTo(-1);

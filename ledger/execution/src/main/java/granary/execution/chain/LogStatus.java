@@ -20,6 +20,7 @@ public final class LogStatus {
     private final TimeCheck timeCheck;
     private final ForkDetector forks;
     private final RecoveryRounds recovery;
+    private final boolean wasLostAtStart;
     private int needed;
     private long confirmedHeight;
     private long confirmedMillis;
@@ -36,6 +37,7 @@ public final class LogStatus {
         this.host = host;
         this.needed = needed;
         this.log = log;
+        wasLostAtStart = log.standing() == Standing.LOST;
         this.tally = tally;
         this.timeCheck = timeCheck;
         this.forks = forks;
@@ -68,9 +70,9 @@ public final class LogStatus {
                 lack.isPresent() && ledger.state() == State.READY ? State.REFILLING : ledger.state(), height, detail);
     }
 
-    /** Whether the log was lost or restored, and is not yet intact again. */
-    public boolean isLost() {
-        return log.standing() == Standing.LOST;
+    /** Whether this incarnation found the log lost or restored, even if it is intact again. */
+    public boolean wasLostAtStart() {
+        return wasLostAtStart;
     }
 
     void require(int echoes) {

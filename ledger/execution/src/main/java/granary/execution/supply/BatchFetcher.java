@@ -1,6 +1,5 @@
 package granary.execution.supply;
 
-import granary.protocol.genesis.ProtocolVersions;
 import granary.execution.ledger.PackedTransactions;
 import granary.execution.supply.BatchChecker.Checked;
 import granary.execution.supply.BatchChecker.Misforwarded;
@@ -21,6 +20,7 @@ import granary.protocol.follow.PieceFetcher;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
@@ -107,8 +107,8 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     /** The caller has checked the certificate that these batches come from. */
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
-        boolean inBulk =
-                epoch.version() >= ProtocolVersions.THIRD && host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
+        boolean inBulk = epoch.version() >= ProtocolVersions.THIRD
+                && host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
         var missed = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries = batches.stream()
                 .map(batch -> deliver(batch, inBulk ? missed : null))

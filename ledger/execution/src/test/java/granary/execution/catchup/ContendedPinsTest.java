@@ -152,7 +152,7 @@ class ContendedPinsTest {
 
         @Override
         public NodeStatus status() {
-            return new NodeStatus(NodeStatus.State.READY, 0, "");
+            return NodeStatus.verifiedAt(0);
         }
     }
 }

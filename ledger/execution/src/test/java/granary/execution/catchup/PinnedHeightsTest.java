@@ -208,7 +208,7 @@ class PinnedHeightsTest {
 
         @Override
         public NodeStatus status() {
-            return new NodeStatus(NodeStatus.State.READY, 0, "");
+            return NodeStatus.verifiedAt(0);
         }
     }
 }

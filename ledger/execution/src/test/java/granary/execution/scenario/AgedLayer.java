@@ -94,7 +94,7 @@ final class AgedLayer {
         world.runFor(1000);
         world.pollUntil(
                 () -> executor + " to lack nothing",
-                () -> executor.status().equals(NodeStatus.ready(executor.height())));
+                () -> executor.status().equals(NodeStatus.verifiedAt(executor.height())));
         Disk disk = new TieredDisk(executor.disk().inspect())
                 .with(ClosedLog.layout(world.genesis()))
                 .with(ClosedResults.layout(world.genesis()))

@@ -146,7 +146,7 @@ class CheckpointFilesTest {
         aged.world.runUntil(() -> before.equals(node.disk().files().durable().get(results)));
 
         node.disk().files().tamper(name, backup.bytes().array());
-        aged.world.runUntil(() -> node.status().equals(NodeStatus.ready(node.height())));
+        aged.world.runUntil(() -> node.status().equals(NodeStatus.verifiedAt(node.height())));
     }
 
     /** The node cannot tell a lying refusal and a slow peer from a true refusal and a peer that is silent for good. */
@@ -165,7 +165,7 @@ class CheckpointFilesTest {
 
         silence.lift();
 
-        aged.world.runUntil(() -> node.status().equals(NodeStatus.ready(node.height())));
+        aged.world.runUntil(() -> node.status().equals(NodeStatus.verifiedAt(node.height())));
         assertThat(contents(node, name)).isEqualTo(contents(layer.executor(2), name));
     }
 

@@ -67,8 +67,8 @@ public final class OrdererHistory implements ClosedChain.Owner {
         return status.isIntact();
     }
 
-    public NodeStatus amend(NodeStatus own) {
-        return status.amend(own);
+    public NodeStatus amend(NodeStatus own, boolean hasMetLoss) {
+        return status.amend(own, hasMetLoss);
     }
 
     @Override

@@ -136,7 +136,7 @@ final class OrderingReadiness {
                 .orElse(NodeStatus.ready(height));
     }
 
-    /** An operator who sees "ready" may wipe the next node, so readiness must survive a power cut. */
+    /** An operator who sees "verified" may wipe the next node, so readiness must survive a power cut. */
     private void syncHistoryOnceComplete() {
         if (!hasCaughtUp() || chain.missingBlocks() > 0 || isBelowFence()) {
             history = History.INCOMPLETE;

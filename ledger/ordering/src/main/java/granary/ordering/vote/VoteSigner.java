@@ -47,6 +47,7 @@ public final class VoteSigner {
     private long watermark;
     private boolean open;
     private boolean lost;
+    private boolean wasLost;
     private boolean vouchedFor;
 
     /** A disk that the mark vouches for has this only if the node has entered no epoch since it drew it. */
@@ -131,7 +132,7 @@ public final class VoteSigner {
         nonce = null;
         if (identity.verifier().handovers().stream()
                 .anyMatch(handover -> handover.block().nonces().contains(spent))) {
-            lost = false;
+            endLoss();
             writes.delete(OrderingTable.LOSS.key());
         }
         marker.sync(writes.delete(OrderingTable.NONCE.key()), () -> {});
@@ -140,6 +141,16 @@ public final class VoteSigner {
     /** An empty disk counts as a loss too, because creating a node writes its disk header. */
     boolean findsLossOnDisk() {
         return lost;
+    }
+
+    /** Whether this incarnation has found its disk lost or old, even if it has recovered. */
+    public boolean hasMetLoss() {
+        return wasLost || lost || !vouchedFor;
+    }
+
+    private void endLoss() {
+        wasLost = hasMetLoss();
+        lost = false;
     }
 
     boolean markVouchesForDisk() {
@@ -158,7 +169,7 @@ public final class VoteSigner {
      */
     void raiseFence(long view, Runnable durable) {
         fence = Math.max(fence, view);
-        lost = false;
+        endLoss();
         vouchedFor = true;
         marker.sync(OrderingTable.FENCE.putNumber(new Writes(), fence).delete(OrderingTable.LOSS.key()), durable);
     }

@@ -8,8 +8,9 @@ import java.util.OptionalLong;
  *
  * @param height the highest block that it has finalized, followed or run, according to its layer
  * @param detail for an operator: what it is waiting for, or what is wrong. It is mostly empty when it is ready
+ * @param verified whether it is ready and has also read all its data since its start. Whatever destroys a copy waits for this
  */
-public record NodeStatus(State state, long height, String detail) {
+public record NodeStatus(State state, long height, String detail, boolean verified) {
     /** How the detail begins while an orderer waits for a fence. */
     public static final String LOST_VOTES = "its disk was lost or is old";
 
@@ -30,7 +31,7 @@ public record NodeStatus(State state, long height, String detail) {
          * counts among its layer's faults.
          */
         REFILLING,
-        /** The node is at the tip, and {@linkplain #intactHeight intact through its height}. */
+        /** The node is at the tip, signs and serves, and knows of no loss. It may not have read all its data yet. */
         READY,
         /** The node signs nothing, because its disk is full or failing, or it disagrees with its peers. */
         HALTED;
@@ -41,15 +42,33 @@ public record NodeStatus(State state, long height, String detail) {
         }
     }
 
+    public NodeStatus {
+        verified &= state == State.READY;
+    }
+
+    /** Creates the status of a node that is not verified. */
+    public NodeStatus(State state, long height, String detail) {
+        this(state, height, detail, false);
+    }
+
     /**
-     * The block through which a ready node is intact: it holds all that the chain up to there relies on it for. It claims
+     * The block through which a verified node is intact: it holds all that the chain up to there relies on it for. It claims
      * nothing about later blocks, so the claim stays true if the node is resumed from a snapshot.
      */
     public OptionalLong intactHeight() {
-        return state == State.READY ? OptionalLong.of(height) : OptionalLong.empty();
+        return verified ? OptionalLong.of(height) : OptionalLong.empty();
     }
 
     public static NodeStatus ready(long height) {
         return new NodeStatus(State.READY, height, "");
+    }
+
+    public static NodeStatus verifiedAt(long height) {
+        return new NodeStatus(State.READY, height, "", true);
+    }
+
+    /** Returns this status with a further remark in its detail. */
+    public NodeStatus adding(String remark) {
+        return new NodeStatus(state, height, detail.isEmpty() ? remark : detail + "; " + remark, verified);
     }
 }

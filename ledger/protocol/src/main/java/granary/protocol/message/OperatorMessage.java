@@ -43,7 +43,7 @@ public sealed interface OperatorMessage extends Message {
     /** Asks a peer for its state. A node's host sends it while the node's metrics are being scraped. */
     record StateRequest() implements OperatorMessage {}
 
-    record OwnState(NodeStatus.State state) implements OperatorMessage {}
+    record OwnState(NodeStatus.State state, boolean verified) implements OperatorMessage {}
 
     /** Asks an executor for the attestations that it signed and still has, from this height up. */
     record RootsRequest(long request, long fromHeight) implements OperatorMessage {}

@@ -13,13 +13,13 @@ public interface NodeMachine extends Machine {
 
     /** Says why the node cannot yet sign <i>ready</i> for the charter, if it cannot. It is asked several times a second. */
     default Optional<String> obstacleTo(Charter charter) {
-        NodeStatus.State state = status().state();
-        return state == NodeStatus.State.READY ? Optional.empty() : Optional.of("it is " + state);
+        NodeStatus status = status();
+        return status.verified() ? Optional.empty() : Optional.of("it is " + status.state() + ", and not verified");
     }
 
     /** Whether the node has synced all that came before the present epoch's opening block. It is asked several times a second. */
     default boolean isComplete() {
-        return status().state() == NodeStatus.State.READY;
+        return status().verified();
     }
 
     /** {@link Membership#enactable} now has an answer for the present time. */

@@ -94,6 +94,7 @@ final class CatalogueScrubber {
 
     private void scrub() {
         Place before = place;
+        long beganMillis = host.clock().steadyMillis();
         host.workers().runInBackground(this::scrubSlice, findings -> {
             damaged.add(findings.lost);
             startCheck.reportTo(host.monitor());
@@ -106,7 +107,11 @@ final class CatalogueScrubber {
             if (findings.endedPass || !place.equals(before)) {
                 disk.write(new Writes().put(PLACE_KEY, place.encode()), () -> {});
             }
-            host.clock().after(fileCount < 0 ? 0 : SLICE_MILLIS, this::scrub);
+            if (fileCount < 0) {
+                StartCheck.afterSlice(host, beganMillis, this::scrub);
+            } else {
+                host.clock().after(SLICE_MILLIS, this::scrub);
+            }
         });
     }
 

@@ -23,6 +23,7 @@ public final class DamagedFiles {
     private final Map<String, NavigableSet<Long>> byKind = new TreeMap<>();
     private final NavigableSet<Name> beyondRepair = new TreeSet<>();
     private boolean allListed;
+    private boolean hasHadAny;
 
     DamagedFiles(Disk disk, Monitor monitor, DatabaseCheck databaseCheck) {
         this.databaseCheck = databaseCheck;
@@ -36,6 +37,11 @@ public final class DamagedFiles {
         return allListed && databaseCheck.hasPassed();
     }
 
+    /** Whether a file or the database has been found damaged since the start, even if it has been repaired. */
+    boolean hasMetDamage() {
+        return hasHadAny || databaseCheck.hasMetDamage();
+    }
+
     void onAllListed() {
         allListed = true;
     }
@@ -47,6 +53,7 @@ public final class DamagedFiles {
                 .between(disk, kind, 0, Long.MAX_VALUE, Integer.MAX_VALUE)
                 .forEach(name -> numbers.add(name.number()));
         byKind.put(kind, numbers);
+        hasHadAny |= !numbers.isEmpty();
     }
 
     public NavigableSet<Long> numbersOf(String kind) {
@@ -88,6 +95,7 @@ public final class DamagedFiles {
             }
         }
         if (!writes.changes().isEmpty()) {
+            hasHadAny = true;
             monitor.count("history.files_damaged", writes.changes().size());
             monitor.warn(
                     "A part of closed history is damaged or missing. The node repairs it from its peers; check the disk");

@@ -5,6 +5,7 @@ import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.volume.RepairProgress;
+import granary.protocol.volume.StartCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -38,14 +39,19 @@ public final class HistoryStatus {
 
     /** Whether no needed file is known to be damaged, and none can have gone while the node was stopped. */
     public boolean isIntact() {
-        return damaged.areAllListed()
-                && neededKinds.stream().allMatch(kind -> damaged.numbersOf(kind).isEmpty());
+        return damaged.areAllListed() && !lacksNeededFile();
     }
 
-    public NodeStatus amend(NodeStatus status) {
-        if (status.state() == NodeStatus.State.READY && !damaged.areAllListed()) {
-            return new NodeStatus(NodeStatus.State.REFILLING, status.height(), "it is checking its data");
-        }
+    /** The layer says whether it has met a loss of its own since the start. */
+    public NodeStatus amend(NodeStatus status, boolean hasMetLoss) {
+        return StartCheck.amend(withRepairs(status), damaged.areAllListed(), hasMetLoss || damaged.hasMetDamage());
+    }
+
+    private boolean lacksNeededFile() {
+        return neededKinds.stream().anyMatch(kind -> !damaged.numbersOf(kind).isEmpty());
+    }
+
+    private NodeStatus withRepairs(NodeStatus status) {
         NavigableSet<ImmutableFiles.Name> lost = damaged.beyondRepair();
         if (status.state() == NodeStatus.State.HALTED || (missing == 0 && damaged.count() == 0 && lost.isEmpty())) {
             return status;
@@ -69,7 +75,9 @@ public final class HistoryStatus {
                     + ", which its peers cannot supply");
         }
         return new NodeStatus(
-                !isIntact() && status.state() == NodeStatus.State.READY ? NodeStatus.State.REFILLING : status.state(),
+                lacksNeededFile() && status.state() == NodeStatus.State.READY
+                        ? NodeStatus.State.REFILLING
+                        : status.state(),
                 status.height(),
                 String.join("; ", parts));
     }

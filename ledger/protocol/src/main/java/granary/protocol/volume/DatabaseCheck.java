@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Reads the whole database at a start, before the node says that it is ready. It waits a while before it lets the host hear of damage.
+ * Reads the whole database at a start, before the node says that it is verified. It waits a while before it lets the host hear of damage.
  * Nodes often start together, and too many orderers that gave up their votes at once would halt the ledger.
  */
 public final class DatabaseCheck {
@@ -58,6 +58,7 @@ public final class DatabaseCheck {
     private final Repairs repairs;
     private int triesLeft = -1;
     private boolean hasPassed;
+    private boolean hasMetDamage;
 
     public DatabaseCheck(Host host, Disk database, Repairs repairs) {
         this.host = host;
@@ -73,20 +74,27 @@ public final class DatabaseCheck {
         return hasPassed;
     }
 
-    private void checkFrom(Place place) {
-        hasPassed = place.table() > LAST_TABLE;
-        if (!hasPassed) {
-            boolean isLastTry = triesLeft == 0;
-            host.workers().runInBackground(() -> readSlice(place, isLastTry), this::onRead);
-        }
+    public boolean hasMetDamage() {
+        return hasMetDamage;
     }
 
-    private void onRead(Slice slice) {
+    private void checkFrom(Place place) {
+        boolean isLastTry = triesLeft == 0;
+        long beganMillis = host.clock().steadyMillis();
+        host.workers().runInBackground(() -> readSlice(place, isLastTry), slice -> onRead(slice, beganMillis));
+    }
+
+    private void onRead(Slice slice, long beganMillis) {
         host.monitor().count(StartCheck.BYTES_METRIC, slice.bytes());
-        if (!slice.metDamage()) {
-            checkFrom(slice.next());
+        hasPassed = slice.next().table() > LAST_TABLE;
+        if (hasPassed) {
             return;
         }
+        if (!slice.metDamage()) {
+            StartCheck.afterSlice(host, beganMillis, () -> checkFrom(slice.next()));
+            return;
+        }
+        hasMetDamage = true;
         if (!slice.isRepairable()) {
             triesLeft = triesLeft < 0 ? host.random().nextInt(MOST_TRIES / 2, MOST_TRIES) : triesLeft - 1;
         }

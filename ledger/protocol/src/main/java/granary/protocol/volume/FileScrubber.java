@@ -154,10 +154,12 @@ public final class FileScrubber {
             return;
         }
         replacedDuringSlice.clear();
+        long beganMillis = host.clock().steadyMillis();
         host.workers().runInBackground(() -> checkSlice(first, expected, depth), findings -> {
             report(findings);
             startCheck.reportTo(host.monitor());
-            checkFrom(findings.next().number(), depth);
+            StartCheck.afterSlice(
+                    host, beganMillis, () -> checkFrom(findings.next().number(), depth));
         });
     }
 

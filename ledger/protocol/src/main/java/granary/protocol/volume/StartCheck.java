@@ -1,11 +1,13 @@
 package granary.protocol.volume;
 
+import granary.protocol.message.NodeStatus;
+import granary.protocol.port.Host;
 import granary.protocol.port.ImmutableFiles;
 import granary.protocol.port.Monitor;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** Checks the files that a node finds at its start, in slices. The node is not ready until every byte of them has been read. */
+/** Checks the files that a node finds at its start, in slices. The node is not verified until every byte of them has been read. */
 public final class StartCheck {
     /** Counts what the checks of a start have read, so that an alert can tell a long check from a node that is stuck. */
     public static final String BYTES_METRIC = "start_check_bytes";
@@ -19,6 +21,15 @@ public final class StartCheck {
     /** The bytes that are read at a time. */
     private static final int READ_BYTES = 1 << 18;
 
+    /** On a crowded machine, each slice of a start's check is followed by a rest this many times as long. */
+    private static final long REST_FACTOR = 9;
+
+    /** The shortest such rest. */
+    private static final long LEAST_REST_MILLIS = 250;
+
+    /** The longest such rest. */
+    private static final long MOST_REST_MILLIS = 5000;
+
     public enum Depth {
         /** The end shows a file that is cut, misplaced or another node's, so that its repair need not wait. */
         END,
@@ -27,6 +38,29 @@ public final class StartCheck {
 
     private long sliceBytes;
     private long unreportedBytes;
+
+    /**
+     * Adds to a layer's status how far its checks have come. A node that has met one loss since its start may have others, so it
+     * is not even ready until it has read everything.
+     */
+    public static NodeStatus amend(NodeStatus status, boolean hasReadAll, boolean hasMetLoss) {
+        if (status.state() != NodeStatus.State.READY || hasReadAll) {
+            return new NodeStatus(status.state(), status.height(), status.detail(), hasReadAll);
+        }
+        return new NodeStatus(
+                        hasMetLoss ? NodeStatus.State.REFILLING : status.state(), status.height(), status.detail())
+                .adding("it is checking its data");
+    }
+
+    /** Goes on with a check whose last slice began at that time. It yields to a crowded machine, unless a charter is waiting for it. */
+    public static void afterSlice(Host host, long beganMillis, Runnable next) {
+        if (host.workers().isCrowded() && host.membership().pending().isEmpty()) {
+            long tookMillis = host.clock().steadyMillis() - beganMillis;
+            host.clock().after(Math.clamp(REST_FACTOR * tookMillis, LEAST_REST_MILLIS, MOST_REST_MILLIS), next);
+        } else {
+            next.run();
+        }
+    }
 
     /** Checks one file by itself. */
     public static Optional<FileFlaw> flawInWhole(

@@ -12,6 +12,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.evidence.Evidence;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.NodeStatus.State;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.message.OperatorMessage.AdoptRequest;
 import granary.protocol.message.OperatorMessage.EvidenceItem;
@@ -46,15 +47,17 @@ final class OperatorWire {
             case StatusRequest(var request) -> out.setRequest(request).setStatusRequest(true);
             case Status(var request, var status, var metrics, var version, var membership) ->
                 out.setRequest(request)
+                        .setOnlyReady(isOnlyReady(status.state(), status.verified()))
                         .setStatus(Operator.Status.newBuilder()
-                                .setState(status.state().name())
+                                .setState(nameOf(status.state(), status.verified()))
                                 .setHeight(status.height())
                                 .setDetail(status.detail())
                                 .putAllMetrics(metrics)
                                 .setVersion(version)
                                 .setMembership(pack(membership)));
             case StateRequest() -> out.setStateRequest(true);
-            case OwnState(var state) -> out.setOwnState(state.name());
+            case OwnState(var state, var verified) ->
+                out.setOnlyReady(isOnlyReady(state, verified)).setOwnState(nameOf(state, verified));
             case RootsRequest(var request, var fromHeight) ->
                 out.setRequest(request).setRootsRequest(fromHeight);
             case Roots(var request, var attestations) ->
@@ -90,9 +93,9 @@ final class OperatorWire {
         long request = in.getRequest();
         return switch (in.getKindCase()) {
             case STATUS_REQUEST -> new StatusRequest(request);
-            case STATUS -> decodeStatus(request, in.getStatus());
+            case STATUS -> decodeStatus(request, in.getStatus(), in.getOnlyReady());
             case STATE_REQUEST -> new StateRequest();
-            case OWN_STATE -> new OwnState(ProtobufFields.named(NodeStatus.State.class, in.getOwnState()));
+            case OWN_STATE -> decodeState(in.getOwnState(), in.getOnlyReady());
             case ROOTS_REQUEST -> new RootsRequest(request, in.getRootsRequest());
             case ROOTS -> new Roots(request, unpackAll(in.getRoots().getAttestationsList(), Attestation::readSigned));
             case RECORDS_REQUEST -> new RecordsRequest(request, in.getRecordsRequest());
@@ -120,9 +123,23 @@ final class OperatorWire {
         };
     }
 
-    private static Status decodeStatus(long request, Operator.Status in) {
-        var status = new NodeStatus(
-                ProtobufFields.named(NodeStatus.State.class, in.getState()), in.getHeight(), in.getDetail());
+    private static boolean isOnlyReady(State state, boolean verified) {
+        return state == State.READY && !verified;
+    }
+
+    /** A reader of release 0.4 may destroy a copy on hearing {@code READY}. */
+    private static String nameOf(State state, boolean verified) {
+        return (isOnlyReady(state, verified) ? State.REFILLING : state).name();
+    }
+
+    private static OwnState decodeState(String name, boolean onlyReady) {
+        State named = ProtobufFields.named(State.class, name);
+        return new OwnState(onlyReady && named == State.REFILLING ? State.READY : named, named == State.READY);
+    }
+
+    private static Status decodeStatus(long request, Operator.Status in, boolean onlyReady) {
+        OwnState own = decodeState(in.getState(), onlyReady);
+        var status = new NodeStatus(own.state(), in.getHeight(), in.getDetail(), own.verified());
         return new Status(
                 request,
                 status,

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when the files that a salvage could not read whole may be deleted for room. That is once the node is intact again. A node that may
+ * Decides when the files that a salvage could not read whole may be deleted for room. That is once the node is verified again. A node that may
  * lack the room to get that far takes its peers' word that they are.
  */
 public final class UnreplacedFiles {
@@ -40,7 +40,7 @@ public final class UnreplacedFiles {
                 log.warn(
                         "kept",
                         () -> "the disk is nearly full, but the damaged files in " + folder
-                                + " are kept, since too few peers are ready to replace their history. Grow the disk");
+                                + " are kept, since too few peers are verified to replace their history. Grow the disk");
             }
         } catch (IOException | DiskFailedException e) {
             log.warn("failed", () -> "cannot look for damaged files: " + e.getMessage());

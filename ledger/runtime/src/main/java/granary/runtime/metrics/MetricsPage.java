@@ -8,6 +8,7 @@ import granary.protocol.genesis.Role;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
+import granary.protocol.message.OperatorMessage.OwnState;
 import granary.runtime.metrics.ObservedNode.Connections;
 import granary.runtime.monitor.Release;
 import java.util.Map;
@@ -31,7 +32,7 @@ final class MetricsPage {
     record Findings(
             boolean healthy,
             Optional<Connections> connections,
-            Optional<Map<NodeId, State>> peerStatuses,
+            Optional<Map<NodeId, OwnState>> peerStatuses,
             Optional<Space> space) {}
 
     private MetricsPage(ObservedNode node) {
@@ -80,7 +81,11 @@ final class MetricsPage {
                         "granary_height",
                         "The highest block that it has finalized, followed or run, according to its layer.")
                 .sample(status.height());
-        page.gauge("granary_intact_height", "The block through which it is intact while it is ready, and otherwise -1.")
+        page.gauge("granary_verified", "1 while it is ready and has read all its data since its start.")
+                .sample(status.verified() ? 1 : 0);
+        page.gauge(
+                        "granary_intact_height",
+                        "The block through which it is intact while it is verified, and otherwise -1.")
                 .sample(status.intactHeight().orElse(-1));
     }
 
@@ -138,7 +143,7 @@ final class MetricsPage {
         }
     }
 
-    private void peerStatuses(Map<NodeId, State> states) {
+    private void peerStatuses(Map<NodeId, OwnState> states) {
         byLayer(
                 "granary_layer_ready_nodes",
                 "Nodes that tell this one that they are ready, itself included.",
@@ -199,9 +204,10 @@ final class MetricsPage {
         }
     }
 
-    private static long among(Committee committee, Map<NodeId, State> states, Set<State> wanted) {
+    private static long among(Committee committee, Map<NodeId, OwnState> states, Set<State> wanted) {
         return states.entrySet().stream()
-                .filter(word -> word.getKey().layer() == committee.layer() && wanted.contains(word.getValue()))
+                .filter(word -> word.getKey().layer() == committee.layer()
+                        && wanted.contains(word.getValue().state()))
                 .count();
     }
 }

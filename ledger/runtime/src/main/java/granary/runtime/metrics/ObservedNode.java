@@ -4,6 +4,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.MembershipStatus;
 import granary.protocol.message.NodeStatus;
+import granary.protocol.message.OperatorMessage.OwnState;
 import granary.protocol.port.NodeIdentity;
 import granary.runtime.monitor.MetricsRegistry;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ public interface ObservedNode {
     CompletableFuture<Connections> probe();
 
     /** Returns the state that each answering node reports, this node included. */
-    CompletableFuture<Map<NodeId, NodeStatus.State>> pollPeers();
+    CompletableFuture<Map<NodeId, OwnState>> pollPeers();
 
     SortedMap<String, Integer> queueDepths();
 

@@ -3,6 +3,7 @@ package granary.runtime.metrics;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.message.NodeStatus.State;
+import granary.protocol.message.OperatorMessage.OwnState;
 import granary.runtime.metrics.MetricsPage.Findings;
 import granary.runtime.metrics.MetricsPage.Space;
 import granary.runtime.metrics.ObservedNode.Connections;
@@ -27,7 +28,7 @@ final class OperatorEndpoints {
     private final ObservedNode node;
     private final MetricDefinitions catalogue;
     private final SingleFlightQuery<Connections> mainLoop;
-    private final SingleFlightQuery<Map<NodeId, State>> peerStatuses;
+    private final SingleFlightQuery<Map<NodeId, OwnState>> peerStatuses;
     private final SingleFlightQuery<Space> space;
     private CompletableFuture<Page> metrics = CompletableFuture.completedFuture(Page.saying(200, ""));
     private long staleAtNanos = System.nanoTime();

@@ -133,7 +133,7 @@ class OperatorHttpServerTest {
         });
         await(() -> own.ask(() -> Stream.of(1, 2, 3).map(NodeId::storage).allMatch(own.host.network()::isConnected)));
         freeze(frozen);
-        net.client(0, NODE).send(NODE, new OperatorMessage.OwnState(NodeStatus.State.READY));
+        net.client(0, NODE).send(NODE, new OperatorMessage.OwnState(NodeStatus.State.READY, true));
 
         await(() -> get("/metrics").contains("granary_layer_working_nodes{layer=\"storage\"} 2.0\n"));
         assertThat(get("/metrics").lines()).contains("granary_links{layer=\"storage\"} 3.0");

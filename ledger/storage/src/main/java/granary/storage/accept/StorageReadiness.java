@@ -56,6 +56,7 @@ public final class StorageReadiness {
     private final TimeToFinish repair;
     private NodeIdentity identity;
     private boolean lost;
+    private boolean wasLost;
     private boolean reachedTip;
     private boolean behind;
     private long tipHeight;
@@ -98,6 +99,11 @@ public final class StorageReadiness {
 
     public boolean isLost() {
         return lost;
+    }
+
+    /** Whether this incarnation has known of a loss, even if that has been repaired. */
+    public boolean hasMetLoss() {
+        return lost || wasLost;
     }
 
     public boolean isComplete() {
@@ -202,8 +208,9 @@ public final class StorageReadiness {
         return oldPromises.mayBeOrderedAfter(pieceStore.followed().timeMillis());
     }
 
-    /** An operator who sees "ready" may wipe the next node, so readiness must survive a power cut. */
+    /** An operator who sees "verified" may wipe the next node, so readiness must survive a power cut. */
     private void complete() {
+        wasLost |= lost;
         lost = false;
         completeness = Completeness.SYNCING;
         disk.sync(new Writes().delete(StorageTable.LOSS.first()), () -> {

@@ -62,6 +62,7 @@ public final class VolumeCatalogue {
     private NumberRanges wrong = NumberRanges.EMPTY;
     private int reopenings;
     private boolean unsaved = true;
+    private boolean hasLacked;
 
     public VolumeCatalogue(Volumes volumes, Monitor monitor, Disk disk, Packs packs) {
         this.volumes = volumes;
@@ -173,6 +174,11 @@ public final class VolumeCatalogue {
         return absent.plus(damaged).plus(wrong.minus(unpacked));
     }
 
+    /** Whether the node has lacked a volume since it started, even if that has been repaired. */
+    public boolean hasLacked() {
+        return hasLacked;
+    }
+
     NumberRanges wrong() {
         return wrong;
     }
@@ -198,6 +204,7 @@ public final class VolumeCatalogue {
 
     private void onChanged() {
         unsaved = true;
+        hasLacked |= !lacking().isEmpty();
         packs.setPresent(NumberRanges.of(0, closed).minus(unpacked).minus(absent));
     }
 

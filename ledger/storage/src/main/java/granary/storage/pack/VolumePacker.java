@@ -125,9 +125,14 @@ public final class VolumePacker {
         parts.blocks().receive(sender, answer);
     }
 
-    /** Whether the node has checked all its files since it started, and lacks no closed volume with a block up to this height. */
-    public boolean isIntactThrough(long height) {
-        return hasReadFiles && catalogue.lacking().ceiling(0) > parts.volumes().of(height);
+    /** Whether the node has checked all its files since it started. */
+    public boolean hasReadFiles() {
+        return hasReadFiles;
+    }
+
+    /** Whether the node is known to lack a closed volume with a block up to this height. */
+    public boolean lacksVolumeThrough(long height) {
+        return catalogue.lacking().ceiling(0) <= parts.volumes().of(height);
     }
 
     /** Says for an operator what keeps the closed volumes from being intact and packed. It is empty if nothing does. */
@@ -136,10 +141,6 @@ public final class VolumePacker {
         if (!catalogue.lacking().isEmpty()) {
             measure();
             words.add(progress.describe());
-        } else if (!hasListedFiles) {
-            words.add("looking for its packs");
-        } else if (!hasReadFiles) {
-            words.add("checking its packs");
         } else if (catalogue.unpacked().size() > 2
                 || (lastOutcome != PackWriter.Outcome.DONE
                         && !catalogue.unpacked().isEmpty())) {

@@ -28,8 +28,8 @@ public final class PieceScrubber {
 
     /** The pause between two slices. */
     private static final long SLICE_MILLIS = 1000;
-    /** The least that a piece counts towards a slice. */
-    private static final int MIN_COST_BYTES = 1000;
+    /** The least that a piece counts towards a slice, which so has at most 64 rows. A small piece costs a lookup, whatever its bytes. */
+    private static final int MIN_COST_BYTES = 8000;
     /** The pieces that are read from the disk at a time. */
     private static final int PAGE = 4;
     /** The pause between complete passes, in batch lifetimes. */

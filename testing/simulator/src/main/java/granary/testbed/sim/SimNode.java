@@ -81,7 +81,7 @@ public final class SimNode extends SimProcess {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(0);
+            return NodeStatus.verifiedAt(0);
         }
     }
 
@@ -146,6 +146,10 @@ public final class SimNode extends SimProcess {
 
     public boolean isReady() {
         return status().state() == NodeStatus.State.READY;
+    }
+
+    public boolean isVerified() {
+        return status().verified();
     }
 
     public long height() {

@@ -89,7 +89,7 @@ final class EpochRig {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(0);
+            return NodeStatus.verifiedAt(0);
         }
     }
 

@@ -175,7 +175,7 @@ final class Recording implements Observer {
                 new MembershipMessage.EpochConfirmed(1),
                 new ClientMessage.NotIndexed(1),
                 new OperatorMessage.StateRequest(),
-                new OperatorMessage.OwnState(NodeStatus.State.READY),
+                new OperatorMessage.OwnState(NodeStatus.State.READY, true),
                 new OperatorMessage.Records(
                         4, saved.receipt().seal(), List.of(saved.receipt().block()))));
         Stream.of(
@@ -232,7 +232,7 @@ final class Recording implements Observer {
                 new ClientMessage.Refusals(
                         5, new RefusalPage(List.of(receipt.receipt().proven().result()), 4, 0)),
                 new OperatorMessage.StatusRequest(1),
-                new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
+                new OperatorMessage.Status(1, NodeStatus.verifiedAt(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(2, 1),
                 new OperatorMessage.Roots(2, List.of()),
                 new OperatorMessage.RecordsRequest(4, 1),

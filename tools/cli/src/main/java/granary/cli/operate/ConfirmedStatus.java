@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Takes a storage node for ready only on evidence that is newer than the question. A node that is resumed from a snapshot
+ * Takes a node for ready only if it is verified, and a storage node only on evidence that is newer than the question. A node that is resumed from a snapshot
  * of its memory cannot know what it has signed since. But all that was signed before the question has been ordered or has
  * expired by a certain block, and a node that is ready at or above that block has each piece for which the chain names it.
  */
@@ -46,11 +46,16 @@ final class ConfirmedStatus {
     }
 
     static List<NodeReport> asOf(long height, List<NodeReport> reports) {
-        return reports.stream()
-                .map(report -> report.node().layer() == Layer.STORAGE && report.isReady() && report.height() < height
-                        ? unconfirmed(report, height)
-                        : report)
-                .toList();
+        return reports.stream().map(report -> asOf(height, report)).toList();
+    }
+
+    private static NodeReport asOf(long height, NodeReport report) {
+        if (report.isReady() && report.node().layer() == Layer.STORAGE && report.height() < height) {
+            return unconfirmed(report, NodeStatus.State.CATCHING_UP, "has not followed the chain to height " + height);
+        }
+        return report.isReady() && !report.verified()
+                ? unconfirmed(report, NodeStatus.State.REFILLING, "has not read all its data since its start")
+                : report;
     }
 
     private static Optional<BlockHeader> awaitExpiryOfPromises(LedgerAccess network) {
@@ -71,16 +76,17 @@ final class ConfirmedStatus {
         }
     }
 
-    private static NodeReport unconfirmed(NodeReport report, long height) {
+    private static NodeReport unconfirmed(NodeReport report, NodeStatus.State state, String lack) {
         return new NodeReport(
                 report.node(),
                 report.pid(),
                 report.dataDir(),
                 report.address(),
-                NodeStatus.State.CATCHING_UP.toString(),
+                state.toString(),
                 report.height(),
-                "it says that it is ready, but has not followed the chain to height " + height,
+                "it says that it is ready, but " + lack,
                 report.metrics(),
+                false,
                 report.version(),
                 report.membership());
     }

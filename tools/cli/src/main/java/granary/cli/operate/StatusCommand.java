@@ -49,14 +49,14 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
     boolean targets;
 
     // Gains a 'ready' that also covers the blocks to come, even of a node resumed from a snapshot. Off because it takes
-    // a minute,
-    // and has no answer while the chain stalls. Turn it on before you wipe or restore a storage node. See
+    // a minute, and has no answer while the chain stalls. Turn it on before you wipe or restore a node. See
     // journal/bugs/B181-ready-before-links-break.md.
     @Option(
             names = "--confirm",
             description =
-                    "Show a storage node as ready only once it has outlasted all that was signed before this question."
-                            + " That takes a minute. Use it before you wipe or restore a storage node.")
+                    "Show a node as ready only if it is verified, and a storage node only once it has also outlasted all"
+                            + " that was signed before this question. That takes a minute. Use it before you wipe or"
+                            + " restore a node.")
     boolean confirm;
 
     @Option(names = "--every", paramLabel = "SECONDS", description = "Ask again this often, until interrupted.")
@@ -153,7 +153,8 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         node.put("metrics", report.metricsUrl().orElse(null));
         node.put("state", report.state());
         node.put("height", report.height());
-        node.put("intact_height", report.isReady() ? report.height() : null);
+        node.put("verified", report.verified());
+        node.put("intact_height", report.verified() ? report.height() : null);
         node.put("detail", report.detail());
         if (withMetrics) {
             node.put("metrics", report.metrics());
@@ -185,6 +186,16 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
         return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(groups) + "\n";
     }
 
+    private static String readyInWords(List<NodeReport> reports) {
+        long unverified = reports.stream()
+                .filter(report -> report.isReady() && !report.verified())
+                .count();
+        return unverified == 0
+                ? "A ready node is intact through its height."
+                : "Not yet verified: %d of the ready nodes. Wipe nothing until they have checked their data."
+                        .formatted(unverified);
+    }
+
     private String forPeople(
             LedgerAccess network, List<NodeReport> reports, NetworkOverview overview, EpochChange change) {
         if (reports.stream().allMatch(NodeReport::isStopped)) {
@@ -196,7 +207,7 @@ public final class StatusCommand extends BaseCommand implements Callable<Integer
                 .formatted(network.dir(), overview.height(), network.epoch().number()));
         overview.margins().forEach(margin -> lines.add("  " + overview.inWords(margin)));
         lines.add("\n" + (all || reports.size() <= MOST_NODES_LISTED ? nodes.whole() : nodes.brief()));
-        lines.add("A ready node is intact through its height.");
+        lines.add(readyInWords(reports));
         List<SlowNode> slow = SlowNode.among(network.epoch(), reports);
         slow.stream().limit(all ? slow.size() : MOST_SLOW_LISTED).forEach(node -> lines.add(node.inWords()));
         if (!all && slow.size() > MOST_SLOW_LISTED) {

@@ -214,7 +214,7 @@ public final class ForkingOrdering {
 
         @Override
         public NodeStatus status() {
-            return NodeStatus.ready(branches.getFirst().tip().height());
+            return NodeStatus.verifiedAt(branches.getFirst().tip().height());
         }
 
         @Override

@@ -55,7 +55,7 @@ final class DiskFaults {
         });
     }
 
-    /** An operator replaces every disk of a layer, going on as soon as the last node says that it is ready. */
+    /** An operator replaces every disk of a layer, going on as soon as the last node says that it is verified. */
     static void rollingWipes(ChaosContext chaos) {
         List<SimNode> layer = chaos.world().nodes(chaos.anyLayer());
         replaceInTurn(chaos, new ArrayDeque<>(chaos.someOf(layer, layer.size())), "rolling-wipe", SimNode::wipe);

@@ -13,7 +13,7 @@ import java.util.Set;
 
 /**
  * Keeps each layer within the faults that it promises to survive. Crashes, pauses and partitions are free, since they
- * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is ready.
+ * may cost only time. A Byzantine node counts for ever. A node that lost data counts until it says that it is verified.
  * A vacant seat counts too, and so does a faulty leaver until its layer holds the earlier data.
  */
 final class FaultBudget implements Observer {
@@ -31,7 +31,7 @@ final class FaultBudget implements Observer {
 
     /** The nodes that count among the layer's faults now. */
     List<SimNode> spentOn(Layer layer) {
-        lost.removeIf(node -> node.isReady() && ledger.world().nodes().contains(node));
+        lost.removeIf(node -> node.isVerified() && ledger.world().nodes().contains(node));
         return ledger.world().nodes(layer).stream().filter(this::isSpent).toList();
     }
 

@@ -248,7 +248,7 @@ public final class Simulation {
         return await(reading).orElseThrow(() -> new Violation("a read went unanswered\n" + world.describeNodes()));
     }
 
-    /** Waits until every honest node that is running says that it is ready. */
+    /** Waits until every honest node that is running says that it is ready and verified. */
     public Simulation awaitReady() {
         return awaitReady(world.nodes().stream()
                 .filter(node -> node.isUp() && !node.isPaused() && node.isHonest())
@@ -256,7 +256,7 @@ public final class Simulation {
     }
 
     public Simulation awaitReady(Collection<SimNode> nodes) {
-        world.pollUntil(() -> "nodes to be ready", () -> nodes.stream().allMatch(SimNode::isReady));
+        world.pollUntil(() -> "nodes to be ready", () -> nodes.stream().allMatch(SimNode::isVerified));
         return this;
     }
 
