@@ -591,7 +591,7 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2643](B2643-a-missing-entry-passed-for-another-ledgers.md) | `follow` took a missing entry for another ledger's | fixed |
 | [B2644](B2644-feed-kept-its-units-across-epochs.md) | `feed --follow` kept its assets and scales across epochs | fixed |
 | [B2645](B2645-netting-sign-hid-the-drafters-text.md) | `netting sign` did not show the reference and memo that it signed | fixed |
-| [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` names the retired key | open |
+| [B2646](B2646-a-label-named-the-retired-key.md) | After `charter rekey --hsm`, the label `member` names the retired key | fixed |
 | [B2647](B2647-a-losing-follower-exited-in-a-restore.md) | A follower that had lost every race exited during a restore | fixed |
 | [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
 

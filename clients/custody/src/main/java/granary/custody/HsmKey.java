@@ -3,6 +3,7 @@ package granary.custody;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_EC_POINT;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_EXTRACTABLE;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_ID;
+import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_LABEL;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKA_SENSITIVE;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKK_EC_EDWARDS;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKM_EC_EDWARDS_KEY_PAIR_GEN;
@@ -13,10 +14,13 @@ import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.runtime.SetupException;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
+import java.util.Optional;
 import org.xipki.pkcs11.wrapper.AttributeVector;
 import org.xipki.pkcs11.wrapper.KeyPairTemplate;
 import org.xipki.pkcs11.wrapper.Mechanism;
@@ -29,7 +33,6 @@ final class HsmKey implements StoredKey {
     private static final byte[] ED25519 = HexFormat.of().parseHex("06032b6570");
 
     private static final int ID_BYTES = 16;
-    private static final int MAX_SHARING_A_LABEL = 256;
     private static final Duration GENERATION_TIMEOUT = Duration.ofMinutes(1);
 
     private final Pkcs11Uri uri;
@@ -67,14 +70,36 @@ final class HsmKey implements StoredKey {
         }));
     }
 
-    /** Uses an existing key. It refuses one that is extractable, or whose public and private halves do not match. */
+    /** Uses the existing key that has the URI's id. A label is not enough, since a replaced key keeps its own. */
     static HsmKey attach(Pkcs11Uri uri) {
-        if (!uri.namesKey()) {
-            throw new SetupException("the PKCS#11 URI must name the key, with object=LABEL or with id");
+        return attach(uri, Pkcs11Token.of(uri).use(login -> {
+            Session session = login.session();
+            long[] halves = matching(session, uri, AttributeVector.newPublicKey(CKK_EC_EDWARDS));
+            if (uri.bytes("id").isEmpty() || halves.length > 1) {
+                throw new SetupException(
+                        "a label alone may name a key that has been replaced. Give the public half of the one that you mean, with --public-key. %s has:%s"
+                                .formatted(uri.tokenName(), listing(session)));
+            }
+            if (halves.length == 0) {
+                throw noSuchKey();
+            }
+            return publicKeyAt(session, halves[0]);
+        }));
+    }
+
+    /** Uses the token's key with that public half, whatever its label. It refuses one that is extractable. */
+    static HsmKey attach(Pkcs11Uri uri, PublicKey publicKey) {
+        var key = new HsmKey(uri.bytes("id").isPresent() ? uri : uri.token(), publicKey);
+        AttributeVector secret = key.token.use(
+                login -> login.session().getAttrValues(key.handleIn(login), CKA_SENSITIVE, CKA_EXTRACTABLE, CKA_ID));
+        if (!Boolean.TRUE.equals(secret.sensitive()) || !Boolean.FALSE.equals(secret.extractable())) {
+            throw new SetupException("that key can be taken out of " + uri.tokenName() + ". Use one that cannot");
         }
-        var key = new HsmKey(uri, Pkcs11Token.of(uri).use(login -> publicHalf(login.session(), uri)));
         key.check();
-        return key;
+        // With the id, no later session has to read every key of the token.
+        return idIn(secret)
+                .map(id -> new HsmKey(uri.token().withId(id), publicKey))
+                .orElse(key);
     }
 
     Pkcs11Uri uri() {
@@ -90,13 +115,8 @@ final class HsmKey implements StoredKey {
     @Override
     public Signature sign(byte[] message) {
         byte[] own = message.clone();
-        return token.use(login -> {
-            byte[] bytes = login.session().signSingle(new Mechanism(CKM_EDDSA), handleIn(login), own);
-            if (bytes.length != Signature.BYTES || !Ed25519.SCHEME.verify(publicKey, own, Signature.of(bytes))) {
-                throw new TokenException("its signature is not one of the key " + publicKey);
-            }
-            return Signature.of(bytes);
-        });
+        return token.use(login -> signature(login.session(), handleIn(login), own)
+                .orElseThrow(() -> new TokenException("its signature is not one of the key " + publicKey)));
     }
 
     @Override
@@ -104,37 +124,69 @@ final class HsmKey implements StoredKey {
         return uri.tokenName();
     }
 
+    private Optional<Signature> signature(Session session, long handle, byte[] message) throws TokenException {
+        return Optional.of(session.signSingle(new Mechanism(CKM_EDDSA), handle, message))
+                .filter(bytes -> bytes.length == Signature.BYTES)
+                .map(Signature::of)
+                .filter(signature -> Ed25519.SCHEME.verify(publicKey, message, signature));
+    }
+
     private long handleIn(Login login) throws TokenException {
         Long handle = login.handles().get(this);
         if (handle == null) {
-            handle = find(login.session(), exactUri(login.session()), AttributeVector.newPrivateKey(CKK_EC_EDWARDS));
+            handle = privateHalf(login.session());
             login.handles().put(this, handle);
         }
         return handle;
     }
 
-    /** A file may name its key by a label that a later key has come to share. The public half tells them apart. */
-    private Pkcs11Uri exactUri(Session session) throws TokenException {
-        if (uri.bytes("id").isPresent()
-                || matching(session, uri, AttributeVector.newPrivateKey(CKK_EC_EDWARDS)).length < 2) {
-            return uri;
-        }
-        for (long half : matching(session, uri, AttributeVector.newPublicKey(CKK_EC_EDWARDS))) {
-            if (publicKeyAt(session, half).equals(publicKey)) {
-                byte[] id = session.getAttrValues(half, CKA_ID).id();
-                return id == null ? uri : uri.withId(id);
+    /** PKCS#11 does not tie a private half to its public one. Where several could be the one, a signature tells. */
+    private long privateHalf(Session session) throws TokenException {
+        long[] candidates = candidates(session);
+        for (long candidate : candidates) {
+            if (candidates.length == 1
+                    || signature(session, candidate, TEST_MESSAGE.getBytes(StandardCharsets.US_ASCII))
+                            .isPresent()) {
+                return candidate;
             }
         }
-        return uri;
+        throw noSuchKey();
     }
 
-    private static PublicKey publicHalf(Session session, Pkcs11Uri uri) throws TokenException {
-        AttributeVector secret = session.getAttrValues(
-                find(session, uri, AttributeVector.newPrivateKey(CKK_EC_EDWARDS)), CKA_SENSITIVE, CKA_EXTRACTABLE);
-        if (!Boolean.TRUE.equals(secret.sensitive()) || !Boolean.FALSE.equals(secret.extractable())) {
-            throw new SetupException("that key can be taken out of " + uri.tokenName() + ". Use one that cannot");
+    /** The private halves with the file's id, or else with the id or the label that the public half has now. */
+    private long[] candidates(Session session) throws TokenException {
+        AttributeVector wanted = AttributeVector.newPrivateKey(CKK_EC_EDWARDS);
+        Optional<byte[]> id = uri.bytes("id");
+        if (id.isPresent()) {
+            return session.findAllObjectsSingle(wanted.id(id.get()));
         }
-        return publicKeyAt(session, find(session, uri, AttributeVector.newPublicKey(CKK_EC_EDWARDS)));
+        for (long half : publicHalves(session)) {
+            if (publicKeyAt(session, half).equals(publicKey)) {
+                AttributeVector names = session.getAttrValues(half, CKA_ID, CKA_LABEL);
+                return session.findAllObjectsSingle(
+                        idIn(names).map(wanted::id).orElseGet(() -> wanted.label(names.label())));
+            }
+        }
+        // An earlier release's file has a label, and its officers may since have deleted the token's public half.
+        return uri.namesKey() ? matching(session, uri, wanted) : new long[0];
+    }
+
+    private static String listing(Session session) throws TokenException {
+        var lines = new StringBuilder();
+        for (long half : publicHalves(session)) {
+            String label =
+                    Objects.toString(session.getAttrValues(half, CKA_LABEL).label(), "");
+            lines.append("%n  %s  %s".formatted(publicKeyAt(session, half), label.replaceAll("\\p{C}", "?")));
+        }
+        return lines.toString();
+    }
+
+    private static Optional<byte[]> idIn(AttributeVector attributes) {
+        return Optional.ofNullable(attributes.id()).filter(id -> id.length > 0);
+    }
+
+    private static long[] publicHalves(Session session) throws TokenException {
+        return session.findAllObjectsSingle(AttributeVector.newPublicKey(CKK_EC_EDWARDS));
     }
 
     private static PublicKey publicKeyAt(Session session, long handle) throws TokenException {
@@ -146,17 +198,10 @@ final class HsmKey implements StoredKey {
     private static long[] matching(Session session, Pkcs11Uri uri, AttributeVector half) throws TokenException {
         uri.bytes("id").ifPresent(half::id);
         uri.text("object").ifPresent(half::label);
-        return session.findObjectsSingle(half, MAX_SHARING_A_LABEL);
+        return session.findAllObjectsSingle(half);
     }
 
-    private static long find(Session session, Pkcs11Uri uri, AttributeVector half) throws TokenException {
-        long[] found = matching(session, uri, half);
-        if (found.length != 1) {
-            throw new TokenException(
-                    found.length == 0
-                            ? "it has no such Ed25519 key"
-                            : "several of its keys have that name. Add the id");
-        }
-        return found[0];
+    private static TokenException noSuchKey() {
+        return new TokenException("it has no such Ed25519 key");
     }
 }

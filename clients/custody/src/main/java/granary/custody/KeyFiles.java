@@ -106,14 +106,16 @@ public final class KeyFiles {
         }
     }
 
-    /** Writes the file for a key that is in an HSM already. */
+    /** Writes the file for the key in an HSM that has the URI's id. */
     public static StoredKey attach(Path file, Pkcs11Uri key) {
         requireAbsent(file);
-        try {
-            return named(HsmKey.attach(key)).writeTo(file);
-        } catch (IOException e) {
-            throw new IllegalStateException("a key cannot be encoded", e);
-        }
+        return named(HsmKey.attach(key)).writeTo(file);
+    }
+
+    /** Writes the file for the token's key that has this public half. */
+    public static StoredKey attach(Path file, Pkcs11Uri token, PublicKey key) {
+        requireAbsent(file);
+        return named(HsmKey.attach(token, key)).writeTo(file);
     }
 
     /** Atomically replaces a plain key file by an encrypted one. */
@@ -138,8 +140,12 @@ public final class KeyFiles {
         return new PlainKey(Ed25519.SCHEME.signer(seed));
     }
 
-    private static NewKey named(HsmKey key) throws IOException {
-        return new NewKey(key, key.uri() + "\n" + pem(PUBLIC, Pkcs8.encode(key.publicKey())));
+    private static NewKey named(HsmKey key) {
+        try {
+            return new NewKey(key, key.uri() + "\n" + pem(PUBLIC, Pkcs8.encode(key.publicKey())));
+        } catch (IOException e) {
+            throw new IllegalStateException("a key cannot be encoded", e);
+        }
     }
 
     private static String encrypted(byte[] seed, SecretSource passphrase) throws IOException {

@@ -8,11 +8,14 @@ import java.nio.charset.StandardCharsets;
  * passphrase only when it first signs.
  */
 public interface StoredKey extends Signer {
+    /** No signable value and no TLS certificate begins like this. */
+    String TEST_MESSAGE = "\0 This is only a test of the key.";
+
     /** Says how the key is stored, in a few words and without any secret. */
     String storageDescription();
 
-    /** Throws unless the key can sign now. No signable value and no TLS certificate begins like the test message. */
+    /** Throws unless the key can sign now. */
     default void check() {
-        var _ = sign("\0 This is only a test of the key.".getBytes(StandardCharsets.US_ASCII));
+        var _ = sign(TEST_MESSAGE.getBytes(StandardCharsets.US_ASCII));
     }
 }

@@ -183,7 +183,7 @@ class HsmGatewayIT extends GatewayFixture {
         String der = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(PKCS8_PREFIX + seed));
         Files.writeString(pem, "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n".formatted("PRIVATE KEY", der));
         hsm.tool("softhsm2-util --import %s --token bank --label member --id 01 --pin %s", pem, SoftHsm.PIN);
-        KeyFiles.attach(folder.resolve("member.key"), Pkcs11Uri.parse(hsm.uri(";object=member")));
+        KeyFiles.attach(folder.resolve("member.key"), Pkcs11Uri.parse(hsm.uri(";id=%01")));
     }
 
     private void payUntilSettled(String key, long payee, AtomicLong turnedAway) {

@@ -14,10 +14,10 @@ import granary.custody.Pkcs11Uri;
 import granary.custody.StoredKey;
 import granary.localnet.LocalNetwork;
 import granary.localnet.NetworkPlan;
+import granary.member.ceremony.PublicFiles;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.SignerUnavailableException;
 import granary.protocol.genesis.GenesisFile;
-import granary.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,12 +26,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Keys in SoftHSM, with no network. */
@@ -72,8 +75,8 @@ class HsmKeysIT {
         hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label sound --id 01");
         hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label loose --id 02 --extractable");
 
-        terminal.offline("key attach sound %s", hsm.uri(";object=sound")).done();
-        terminal.offline("key attach loose %s", hsm.uri(";object=loose")).wasBadInput("can be taken out");
+        terminal.offline("key attach sound %s", hsm.uri(";id=%01")).done();
+        terminal.offline("key attach loose %s", hsm.uri(";id=%02")).wasBadInput("can be taken out");
 
         assertThat(terminal.offline("key check").done().get("keys")).hasSize(1);
     }
@@ -212,9 +215,9 @@ class HsmKeysIT {
     @Test
     void anotherKeyUnderTheSameNameSignsNothing() throws IOException {
         hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll --id 01");
-        StoredKey key = KeyFiles.attach(dir.resolve("a.key"), Pkcs11Uri.parse(hsm.uri(";object=payroll")));
+        StoredKey key = KeyFiles.attach(dir.resolve("a.key"), Pkcs11Uri.parse(hsm.uri(";id=%01")));
         hsm.pkcs11Tool("--delete-object --type privkey --label payroll");
-        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll --id 02");
+        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll --id 01");
         hsm.begin(Fault.RESTARTED);
 
         assertThatThrownBy(key::check)
@@ -222,8 +225,8 @@ class HsmKeysIT {
                 .hasMessageContaining("is not one of the key");
     }
 
+    /** B2646. */
     @Test
-    @KnownBug(value = "B2646", failsWith = "Expecting code to raise a throwable")
     void aMembersLabelNeverStandsForItsOldKeyAlone() throws IOException {
         Terminal member;
         try (LocalNetwork network = LocalNetwork.create(
@@ -232,22 +235,40 @@ class HsmKeysIT {
         }
         hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label member --id 01");
 
-        member.offline("charter rekey --hsm %s", hsm.uri()).done();
+        String next = member.offline("charter rekey --hsm %s", hsm.uri())
+                .done()
+                .get("key")
+                .asString();
 
-        assertThatThrownBy(() -> KeyFiles.attach(dir.resolve("a.key"), Pkcs11Uri.parse(hsm.uri(";object=member"))))
-                .hasMessageContaining("several of its keys have that name");
+        String byLabel = "key attach found " + hsm.uri(";object=member");
+        member.offline("%s", byLabel).wasBadInput(next + "  member.next");
+        assertThat(dir.resolve("member/keys/found.key")).doesNotExist();
+        member.offline("%s --public-key %s", byLabel, next).done();
+        StoredKey found = KeyFiles.read(dir.resolve("member/keys/found.key"));
+        assertThat(found.publicKey()).hasToString(next);
+        assertSigns(found);
     }
 
-    /** B2646. */
-    @Test
-    void keyThatWasAttachedByItsLabelStillSignsOnceOthersShareThat() {
-        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll --id 01");
-        Path file = dir.resolve("a.key");
-        KeyFiles.attach(file, Pkcs11Uri.parse(hsm.uri(";object=payroll")));
+    /** B2646. Release 0.4 wrote files that have only a label. The keys have ids of their own, one id, or none. */
+    @ParameterizedTest
+    @CsvSource({"' --id 01',' --id 02'", "' --id 01',' --id 01'", "'',''"})
+    void keysThatShareALabelAreToldApartByTheirPublicHalves(String firstId, String secondId) throws IOException {
+        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll" + firstId);
+        hsm.pkcs11Tool("--keypairgen --key-type EC:edwards25519 --label payroll" + secondId);
+        List<String> halves = Pattern.compile("\\p{XDigit}{64}")
+                .matcher(terminal.offline("key attach a %s", hsm.uri()).err())
+                .results()
+                .map(MatchResult::group)
+                .toList();
 
-        terminal.offline("key new payroll --hsm %s", hsm.uri()).done();
-
-        assertSigns(KeyFiles.read(file));
+        assertThat(halves).hasSize(2);
+        for (String half : halves) {
+            Path file = dir.resolve(half + ".key");
+            assertSigns(KeyFiles.attach(file, Pkcs11Uri.parse(hsm.uri()), PublicFiles.key(half)));
+            String text = Files.readString(file);
+            SoftHsm.writePrivate(file, hsm.uri(";object=payroll") + text.substring(text.indexOf('\n')));
+            assertSigns(KeyFiles.read(file));
+        }
     }
 
     private Terminal as(String member) {

@@ -9,14 +9,17 @@ import granary.custody.KeyFiles;
 import granary.custody.KeyFolder;
 import granary.custody.Pkcs11Uri;
 import granary.custody.SecretSource;
+import granary.member.ceremony.PublicFiles;
 import granary.protocol.crypto.PublicKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code key} commands create, attach, encrypt, show and list a folder's signing keys, offline. */
@@ -70,16 +73,25 @@ public final class KeyCommand extends BaseCommand {
         @Parameters(index = "0", paramLabel = "NAME", description = "Small letters, digits and dashes.")
         String name;
 
-        @Parameters(
-                index = "1",
-                paramLabel = "URI",
-                description = "Such as 'pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY'.")
+        @Parameters(index = "1", paramLabel = "URI", description = "Such as 'pkcs11:token=LABEL?module-path=LIBRARY'.")
         String uri;
+
+        @Option(
+                names = "--public-key",
+                paramLabel = "KEY",
+                description = "The key's public half. Without it, or an id in the URI, the token's keys are listed.")
+        @Nullable
+        String publicKey;
 
         @Override
         public Integer call() {
             Path file = new KeyFolder(common.dir()).prepare(name);
-            String key = KeyFiles.attach(file, Pkcs11Uri.parse(uri)).publicKey().toString();
+            Pkcs11Uri named = Pkcs11Uri.parse(uri);
+            String key = (publicKey == null
+                            ? KeyFiles.attach(file, named)
+                            : KeyFiles.attach(file, named, PublicFiles.key(publicKey)))
+                    .publicKey()
+                    .toString();
             common.print(new Shown(name, key), key);
             return ExitCode.DONE;
         }
