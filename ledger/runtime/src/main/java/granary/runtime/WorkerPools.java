@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** The thread pools for state machines' tasks, the parts of split work, background work and TLS handshakes. Threads start when first needed. */
-record WorkerPools(
+public record WorkerPools(
         ThreadPoolExecutor live, ThreadPoolExecutor parts, ThreadPoolExecutor background, ThreadPoolExecutor handshakes)
         implements AutoCloseable {
     private static final int BACKGROUND_THREADS = 2;
@@ -24,7 +24,7 @@ record WorkerPools(
     /** When this many handshakes are queued, a new connection is closed. */
     private static final int QUEUED_HANDSHAKES = 4096;
 
-    static WorkerPools forNode(Layer layer) {
+    public static WorkerPools forNode(Layer layer) {
         int liveThreads = layer == Layer.EXECUTION ? EXECUTOR_THREADS : atMostCores(4);
         return new WorkerPools(
                 pool("worker", liveThreads, Integer.MAX_VALUE),
@@ -43,7 +43,7 @@ record WorkerPools(
     }
 
     /** The caller takes parts too, so it never waits for a helper that a busy machine has yet to schedule. */
-    void forkAndJoin(int count, IntConsumer part) {
+    public void forkAndJoin(int count, IntConsumer part) {
         List<FutureTask<Boolean>> tasks = IntStream.range(0, count)
                 .mapToObj(index -> new FutureTask<>(() -> part.accept(index), true))
                 .toList();
@@ -58,6 +58,10 @@ record WorkerPools(
                 task.get();
             }
         } catch (ExecutionException | InterruptedException e) {
+            // The host tells a damaged disk from a broken invariant by the exception's class.
+            if (e.getCause() instanceof RuntimeException thrown) {
+                throw thrown;
+            }
             throw new IllegalStateException("a part of the work did not end", e);
         }
     }

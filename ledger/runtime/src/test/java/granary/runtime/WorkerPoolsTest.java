@@ -21,10 +21,11 @@ class WorkerPoolsTest {
     }
 
     @Test
-    void aPartThatThrowsFailsTheCall() {
+    void whatAPartThrowsIsThrownByTheCallEvenFromAPartOfAPart() {
         try (WorkerPools pools = WorkerPools.forNode(Layer.EXECUTION)) {
-            assertThatThrownBy(() -> pools.forkAndJoin(16, part -> Objects.checkIndex(part, 15)))
-                    .hasRootCauseInstanceOf(IndexOutOfBoundsException.class);
+            assertThatThrownBy(() -> pools.forkAndJoin(
+                            16, outer -> pools.forkAndJoin(16, inner -> Objects.checkIndex(outer + inner, 30))))
+                    .isInstanceOf(IndexOutOfBoundsException.class);
         }
     }
 }

@@ -163,9 +163,9 @@ public final class Archive {
 
     /** Builds the ledger of the latest checkpoint, in the background. */
     public void restore(OpeningAccounts opening, Consumer<Restored> done) {
-        var restorer =
-                new LedgerRestorer(disk, blocks, epoch, opening, host.random().nextLong());
-        restorer.restore(host.workers(), restored -> {
+        var restorer = new LedgerRestorer(
+                disk, epoch, opening, host.random().nextLong(), host.workers().parallel());
+        host.workers().runInBackground(restorer::restore, restored -> {
             noteCheckpoint(restored.ledger().head());
             resumeKeyLogs(restored.ledger().register().keyLogHeads());
             done.accept(restored);

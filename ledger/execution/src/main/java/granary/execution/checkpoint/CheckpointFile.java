@@ -106,7 +106,8 @@ public final class CheckpointFile implements AutoCloseable {
                     log.key(),
                     requireNonNull(pagesByLog.get(log.key().number())).stream()
                             .map(part -> LayoutReader.decode(require(part), KeyLogPage::read)
-                                    .uses())
+                                    .uses()
+                                    .timedKeys())
                             .iterator());
         }
         merge.fill(keys, head.timeMillis() - epoch.timing().idWindowMillis());

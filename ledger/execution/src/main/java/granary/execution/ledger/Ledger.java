@@ -62,7 +62,11 @@ public final class Ledger {
      * @param layoutSeed decides where ids and accounts lie in memory, and nothing else. Keep it from whoever chooses the ids
      */
     public static Ledger open(Epoch epoch, OpeningAccounts opening, long layoutSeed) {
-        Register register = Register.open(epoch, opening, new KeyedHash(layoutSeed));
+        return open(epoch, opening, layoutSeed, Parallel.SERIAL);
+    }
+
+    public static Ledger open(Epoch epoch, OpeningAccounts opening, long layoutSeed, Parallel parallel) {
+        Register register = Register.open(epoch, opening, new KeyedHash(layoutSeed), parallel);
         var head = new LedgerHead(
                 BlockHeader.first(epoch), summary(register, HistoryFrontier.EMPTY), Hash.ZERO, HistoryFrontier.EMPTY);
         var window = new IdWindow(epoch.timing(), new KeyedHash(layoutSeed), head.timeMillis());

@@ -16,6 +16,7 @@ import granary.protocol.message.Message;
 import granary.protocol.message.NodeStatus;
 import granary.protocol.port.Disk;
 import granary.protocol.port.NodeMachine;
+import granary.protocol.port.Parallel;
 import granary.protocol.port.Writes;
 import granary.protocol.register.Account;
 import granary.protocol.register.LeafRange;
@@ -52,7 +53,8 @@ class PinnedHeightsTest {
             .mapToObj(keys -> Market.keys(1, LongStream.range(0, keys).toArray()))
             .toList();
     private final Fixture fixture = new Fixture(List.of(1L));
-    private final Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
+    private final Register register =
+            Register.open(fixture.genesis, fixture.opening, new KeyedHash(1), Parallel.SERIAL);
     private final SimWorld world = new SimWorld(1, NetworkSize.SMALL);
     private final AtomicReference<Archive> archive = new AtomicReference<>();
     private final AtomicReference<PinnedHeights> pins = new AtomicReference<>();

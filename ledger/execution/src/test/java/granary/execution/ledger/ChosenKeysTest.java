@@ -8,6 +8,7 @@ import granary.execution.ledger.register.AccountTails;
 import granary.execution.ledger.register.KeyIndex;
 import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.WorkingState;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
@@ -45,7 +46,7 @@ class ChosenKeysTest {
         int lowestAccount = 1000;
         var fixture = new Fixture(
                 IntStream.rangeClosed(0, lowestAccount).mapToObj(_ -> 0L).toList());
-        Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
+        Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1), Parallel.SERIAL);
         var catalogue = new Catalogue(
                 1,
                 IntStream.range(0, Catalogue.MAX_ASSETS)

@@ -8,6 +8,7 @@ import granary.execution.ledger.register.Register;
 import granary.execution.ledger.rules.WorkingState;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RegisterRecord;
@@ -79,7 +80,7 @@ public final class HeapCost {
 
     private static Register register(IntFunction<RegisterRecord> records) {
         var fixture = new Fixture(List.of(1L));
-        Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
+        Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1), Parallel.SERIAL);
         for (int first = 1; first < RECORDS; first += 10_000) {
             register.update(
                     new AccountTails(0),

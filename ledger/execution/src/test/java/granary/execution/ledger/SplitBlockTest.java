@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.dedup.KeyedHash;
 import granary.execution.ledger.register.LeafStore;
+import granary.execution.ledger.register.OpeningLeaves;
 import granary.execution.ledger.register.Register;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.crypto.Hash;
@@ -37,7 +38,7 @@ class SplitBlockTest {
 
     private final Fixture fixture = new Fixture(Collections.nCopies(FOUNDED, 1L << 40), 3);
     private final Ledger ledger = fixture.open(1);
-    private final LeafStore patched = Register.openingLeaves(fixture.genesis, fixture.opening);
+    private final LeafStore patched = OpeningLeaves.of(fixture.genesis, fixture.opening, Parallel.SERIAL);
     private final Map<Long, Hash> heads = new HashMap<>();
     private final RandomGenerator random = new SplittableRandom(1);
     private long nextNumber = FOUNDED;

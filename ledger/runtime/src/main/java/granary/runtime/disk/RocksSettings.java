@@ -73,6 +73,10 @@ final class RocksSettings implements AutoCloseable {
                 .setMaxBackgroundJobs(large ? 4 : 2)
                 .setMaxFileOpeningThreads(1)
                 .setMaxOpenFiles(512)
+                // An executor's start reads gigabytes of neighbouring values, so the system may read ahead where it
+                // sees
+                // that pattern. See journal/executor-start.md.
+                .setAdviseRandomOnOpen(!large)
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setKeepLogFileNum(2)
                 .setMaxLogFileSize(MIB)

@@ -1,14 +1,17 @@
 package granary.execution.ledger.dedup;
 
+import granary.execution.ledger.history.PackedResults;
 import granary.execution.ledger.history.ResultLocation;
 import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Timing;
+import granary.protocol.port.Parallel;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,16 @@ public final class IdWindow {
         long size() {
             return (long) narrow.rows() + wide.rows() + others.rows();
         }
+
+        void index() {
+            narrow.index();
+            wide.index();
+            others.index();
+        }
+
+        Bucket join(Bucket other) {
+            return new Bucket(number, narrow.join(other.narrow), wide.join(other.wide), others.join(other.others));
+        }
     }
 
     private final Timing timing;
@@ -52,6 +65,33 @@ public final class IdWindow {
         this.timing = timing;
         this.keyedHash = keyedHash;
         firstBucket = firstOpenBucket(timing, ledgerMillis);
+    }
+
+    /**
+     * Builds a window from the results of every block since {@link #earliestBlockMillis}. Each stretch of them is read on a core
+     * of its own. Stretches of neighbouring blocks share few buckets, but any division gives the same window.
+     */
+    public static IdWindow load(
+            Timing timing,
+            KeyedHash keyedHash,
+            long ledgerMillis,
+            List<Stream<PackedResults>> stretches,
+            Parallel parallel) {
+        List<IdWindow> parts = parallel.map(stretches.size(), stretch -> {
+            var part = new IdWindow(timing, keyedHash, ledgerMillis);
+            stretches.get(stretch).forEach(part::appendAll);
+            return part;
+        });
+        var whole = new IdWindow(timing, keyedHash, ledgerMillis);
+        for (IdWindow part : parts) {
+            while (!part.buckets.isEmpty()) {
+                Bucket bucket = part.buckets.pollFirstEntry().getValue();
+                whole.buckets.merge(bucket.number, bucket, Bucket::join);
+            }
+        }
+        List<Bucket> loaded = List.copyOf(whole.buckets.values());
+        parallel.forEach(loaded.size(), bucket -> loaded.get(bucket).index());
+        return whole;
     }
 
     /** No block before this time holds a result that belongs in the window at that ledger time. */
@@ -112,25 +152,8 @@ public final class IdWindow {
 
     /** Adds a result. Each must be added once, in any order, and one that is too old to matter is left out. */
     public void add(Result result, ResultLocation place) {
-        TransactionKey key = result.key();
-        if (!covers(key.id())) {
-            return;
-        }
-        Bucket bucket = find(bucketOf(key.id()));
-        if (bucket == null) {
-            bucket = buckets.computeIfAbsent(bucketOf(key.id()), this::newBucket);
-        }
-        latest = bucket;
-        Hash body = key.bodyHash();
-        TransactionId id = key.id();
-        long at = place.pack();
-        if (!result.outcome().usesId()) {
-            bucket.others.add(body.word0(), body.word1(), body.word2(), body.word3(), at);
-        } else if (isNarrow(key.origin())) {
-            bucket.narrow.add(originAndHigh(key), id.low(), body.word0(), body.word1(), body.word2(), body.word3(), at);
-        } else {
-            bucket.wide.add(
-                    key.origin(), id.high(), id.low(), body.word0(), body.word1(), body.word2(), body.word3(), at);
+        if (covers(result.key().id())) {
+            append(result, place).index();
         }
     }
 
@@ -143,6 +166,38 @@ public final class IdWindow {
 
     public long size() {
         return buckets.values().stream().mapToLong(Bucket::size).sum();
+    }
+
+    private void appendAll(PackedResults results) {
+        results.forEach((result, place) -> {
+            if (covers(result.key().id())) {
+                append(result, place);
+            }
+        });
+    }
+
+    private LongHashTable append(Result result, ResultLocation place) {
+        TransactionKey key = result.key();
+        Bucket bucket = find(bucketOf(key.id()));
+        if (bucket == null) {
+            bucket = buckets.computeIfAbsent(bucketOf(key.id()), this::newBucket);
+        }
+        latest = bucket;
+        Hash body = key.bodyHash();
+        TransactionId id = key.id();
+        long at = place.pack();
+        if (!result.outcome().usesId()) {
+            bucket.others.append(body.word0(), body.word1(), body.word2(), body.word3(), at);
+            return bucket.others;
+        }
+        if (isNarrow(key.origin())) {
+            bucket.narrow.append(
+                    originAndHigh(key), id.low(), body.word0(), body.word1(), body.word2(), body.word3(), at);
+            return bucket.narrow;
+        }
+        bucket.wide.append(
+                key.origin(), id.high(), id.low(), body.word0(), body.word1(), body.word2(), body.word3(), at);
+        return bucket.wide;
     }
 
     private @Nullable Bucket find(long number) {

@@ -29,6 +29,7 @@ final class LongHashTable {
     private int mask = 7;
 
     private int rows;
+    private int indexedRows;
 
     LongHashTable(KeyedHash keyedHash, int keyWords, int rowWords) {
         this.keyedHash = keyedHash;
@@ -56,20 +57,35 @@ final class LongHashTable {
         return (int) keyedHash.of(a, b, c, d) & mask;
     }
 
-    /** The caller knows that the key is new. */
-    void add(long... row) {
-        if (rows % PAGE_ROWS == 0) {
-            pages.add(new long[PAGE_ROWS * rowWords]);
-        }
-        System.arraycopy(row, 0, pages.getLast(), rows % PAGE_ROWS * rowWords, rowWords);
-        if (3L * rows >= 2L * (mask + 1)) {
+    /** Adds a row whose key is new. No search may be made until {@link #index} has been called. */
+    void append(long... row) {
+        append(row, 0);
+    }
+
+    /** Makes slots for the rows that were appended. A table that is being loaded thus grows only once. */
+    void index() {
+        int before = mask;
+        while (3L * (rows - 1) >= 2L * (mask + 1)) {
             mask = 2 * mask + 1;
-            slots = new int[mask / PAGE_SLOTS + 1][Math.min(mask + 1, PAGE_SLOTS)];
-            for (int earlier = 0; earlier < rows; earlier++) {
-                point(earlier);
-            }
         }
-        point(rows++);
+        if (mask != before) {
+            slots = new int[mask / PAGE_SLOTS + 1][Math.min(mask + 1, PAGE_SLOTS)];
+            indexedRows = 0;
+        }
+        while (indexedRows < rows) {
+            point(indexedRows++);
+        }
+    }
+
+    /** Returns the larger of the two tables, with the other's rows appended. They have no key in common. */
+    LongHashTable join(LongHashTable other) {
+        if (other.rows > rows) {
+            return other.join(this);
+        }
+        for (int row = 0; row < other.rows; row++) {
+            append(other.pages.get(row / PAGE_ROWS), row % PAGE_ROWS * rowWords);
+        }
+        return this;
     }
 
     long word(int row, int column) {
@@ -82,6 +98,13 @@ final class LongHashTable {
 
     int slotAt(int slot) {
         return slots[slot / PAGE_SLOTS][slot % PAGE_SLOTS];
+    }
+
+    private void append(long[] words, int start) {
+        if (rows % PAGE_ROWS == 0) {
+            pages.add(new long[PAGE_ROWS * rowWords]);
+        }
+        System.arraycopy(words, start, pages.getLast(), rows++ % PAGE_ROWS * rowWords, rowWords);
     }
 
     private boolean hasKey(int row, long a, long b, long c, long d) {

@@ -1,7 +1,6 @@
 package granary.execution.ledger.keys;
 
-import granary.protocol.keys.log.KeyUse;
-import granary.protocol.keys.log.PackedUses;
+import granary.protocol.keys.log.TimedKeys;
 import granary.protocol.register.RecordKey;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -12,17 +11,19 @@ import java.util.Queue;
 public final class KeyLogMerge {
     /** A cursor on one log. */
     private static final class Tail {
-        final RecordKey.OfKeyLog log;
-        final Iterator<PackedUses> runs;
-        PackedUses run;
+        final int log;
+        final Iterator<TimedKeys> runs;
+        TimedKeys run;
         int index;
-        KeyUse use;
 
-        Tail(RecordKey.OfKeyLog log, Iterator<PackedUses> runs) {
+        Tail(int log, Iterator<TimedKeys> runs) {
             this.log = log;
             this.runs = runs;
             run = runs.next();
-            use = run.get(0);
+        }
+
+        long timeMillis() {
+            return run.timeMillis(index);
         }
 
         /** Returns false at the log's end. */
@@ -34,33 +35,33 @@ public final class KeyLogMerge {
                 run = runs.next();
                 index = 0;
             }
-            use = run.get(index);
             return true;
         }
     }
 
-    private final Queue<Tail> tails = new PriorityQueue<>(Comparator.comparingLong(tail -> tail.use.timeMillis()));
+    private final Queue<Tail> tails = new PriorityQueue<>(Comparator.comparingLong(Tail::timeMillis));
 
     /** Takes a log's last entries, oldest first. There must be a run, and none may be empty. */
-    public void add(RecordKey.OfKeyLog log, Iterator<PackedUses> runs) {
-        tails.add(new Tail(log, runs));
+    public void add(RecordKey.OfKeyLog log, Iterator<TimedKeys> runs) {
+        tails.add(new Tail(log.number(), runs));
     }
 
     /** Adds every use that is later than that time. */
     public void fill(KeyWindow window, long afterMillis) {
         while (!tails.isEmpty()) {
             Tail tail = tails.remove();
-            long blockMillis = tail.use.timeMillis();
+            long blockMillis = tail.timeMillis();
             boolean more;
             do {
                 if (blockMillis > afterMillis) {
-                    window.add(tail.log, tail.use.keys(), blockMillis);
+                    window.append(tail.log, tail.run.high(tail.index), tail.run.low(tail.index), blockMillis);
                 }
                 more = tail.advance();
-            } while (more && tail.use.timeMillis() == blockMillis);
+            } while (more && tail.timeMillis() == blockMillis);
             if (more) {
                 tails.add(tail);
             }
         }
+        window.link();
     }
 }

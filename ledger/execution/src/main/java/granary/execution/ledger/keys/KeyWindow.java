@@ -59,6 +59,10 @@ public final class KeyWindow {
     private long latestMillis = Long.MIN_VALUE;
     private long firstPage;
     private long nextRow;
+
+    /** The first row that is in no bucket yet. It is {@link #nextRow}, except while the window is being rebuilt. */
+    private long linkedRow;
+
     private long askedMillis = Long.MIN_VALUE;
     private long askedRow;
 
@@ -77,6 +81,7 @@ public final class KeyWindow {
         table = new int[buckets(mostKeys(epoch)) / PART_BUCKETS][];
         firstPage = firstRow / PAGE_ROWS;
         nextRow = firstPage * PAGE_ROWS;
+        linkedRow = nextRow;
     }
 
     /** Each key weighs a unit, so the chain's budget bounds how many the window holds. */
@@ -102,6 +107,10 @@ public final class KeyWindow {
                 buckets[count++] = bucketOf(log, claim.keys().get(i));
             }
         }
+        prefetch(buckets, count);
+    }
+
+    private void prefetch(int[] buckets, int count) {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             int[] part = table[buckets[i] / PART_BUCKETS];
@@ -123,6 +132,16 @@ public final class KeyWindow {
 
     /** Adds the keys of one use. Uses must be added in the order of their blocks. */
     public void add(RecordKey.OfKeyLog log, List<PaymentKey> keys, long blockMillis) {
+        for (int i = 0; i < keys.size(); i++) {
+            append(log.number(), keys.get(i).high(), keys.get(i).low(), blockMillis);
+            long[] page = pages.getLast();
+            int at = (int) (linkedRow % PAGE_ROWS) * ROW_WORDS;
+            linkNext(page, at, bucketAt(page, at));
+        }
+    }
+
+    /** Adds a key that no search finds until {@link #link} has been called. */
+    void append(int log, long high, long low, long blockMillis) {
         if (blockMillis < latestMillis) {
             throw new IllegalArgumentException("a use of " + blockMillis + " follows one of " + latestMillis);
         }
@@ -130,8 +149,22 @@ public final class KeyWindow {
             blocks.put(blockMillis, nextRow);
             latestMillis = blockMillis;
         }
-        for (int i = 0; i < keys.size(); i++) {
-            append(log.number(), keys.get(i));
+        int at = (int) (nextRow++ % PAGE_ROWS) * ROW_WORDS;
+        if (at == 0) {
+            pages.add(new long[PAGE_ROWS * ROW_WORDS]);
+        }
+        long[] page = pages.getLast();
+        page[at] = high;
+        page[at + 1] = low;
+        page[at + 2] = (long) log << Integer.SIZE;
+    }
+
+    /** Links the rows that were appended. Each page's buckets are fetched together, where each row would wait for its own. */
+    void link() {
+        while (linkedRow < nextRow) {
+            long[] page = pages.get((int) (linkedRow / PAGE_ROWS - firstPage));
+            int first = (int) (linkedRow % PAGE_ROWS);
+            linkRows(page, first, (int) Math.min(PAGE_ROWS - first, nextRow - linkedRow));
         }
     }
 
@@ -175,26 +208,37 @@ public final class KeyWindow {
         return false;
     }
 
-    private void append(int log, PaymentKey key) {
-        int bucket = bucketOf(log, key);
+    private void linkRows(long[] page, int first, int count) {
+        var buckets = new int[count];
+        for (int i = 0; i < count; i++) {
+            buckets[i] = bucketAt(page, (first + i) * ROW_WORDS);
+        }
+        prefetch(buckets, count);
+        for (int i = 0; i < count; i++) {
+            linkNext(page, (first + i) * ROW_WORDS, buckets[i]);
+        }
+    }
+
+    private void linkNext(long[] page, int at, int bucket) {
         int[] part = table[bucket / PART_BUCKETS];
         if (part == null) {
             part = new int[PART_BUCKETS];
             table[bucket / PART_BUCKETS] = part;
         }
-        int at = (int) (nextRow % PAGE_ROWS) * ROW_WORDS;
-        if (at == 0) {
-            pages.add(new long[PAGE_ROWS * ROW_WORDS]);
-        }
-        long[] page = pages.getLast();
-        page[at] = key.high();
-        page[at + 1] = key.low();
-        page[at + 2] = (long) log << Integer.SIZE | Integer.toUnsignedLong((int) nextRow - part[bucket % PART_BUCKETS]);
-        part[bucket % PART_BUCKETS] = (int) nextRow++;
+        page[at + 2] |= Integer.toUnsignedLong((int) linkedRow - part[bucket % PART_BUCKETS]);
+        part[bucket % PART_BUCKETS] = (int) linkedRow++;
+    }
+
+    private int bucketAt(long[] page, int at) {
+        return bucketOf((int) (page[at + 2] >>> Integer.SIZE), page[at], page[at + 1]);
     }
 
     private int bucketOf(int log, PaymentKey key) {
-        return (int) keyedHash.of(key.high(), key.low(), log, 0) & (table.length * PART_BUCKETS - 1);
+        return bucketOf(log, key.high(), key.low());
+    }
+
+    private int bucketOf(int log, long high, long low) {
+        return (int) keyedHash.of(high, low, log, 0) & (table.length * PART_BUCKETS - 1);
     }
 
     private static int buckets(long mostKeys) {

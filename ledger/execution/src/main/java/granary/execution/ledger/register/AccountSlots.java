@@ -55,6 +55,16 @@ final class AccountSlots {
         return slotOf(part[at]);
     }
 
+    /** Adds the accounts among the first so many leaves. The table must be empty. */
+    void addAll(int slots) {
+        for (int slot = 0; slot < slots; slot++) {
+            EncodedAccount account = leaves.account(slot);
+            if (account != null) {
+                add(account.number(), slot);
+            }
+        }
+    }
+
     /** The account must be new. */
     void add(long number, int slot) {
         long hash = keyedHash.of(number);

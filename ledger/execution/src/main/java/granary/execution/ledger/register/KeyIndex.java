@@ -69,6 +69,10 @@ public final class KeyIndex {
             insertRun(0, new long[] {rank, slot});
             return;
         }
+        if (rank > runs[count - 1][2 * (sizes[count - 1] - 1)]) {
+            append(rank, slot);
+            return;
+        }
         int run = runOf(rank, key);
         if (sizes[run] == MAX_RUN) {
             insertRun(run + 1, Arrays.copyOfRange(runs[run], MAX_RUN, 2 * MAX_RUN));
@@ -82,6 +86,19 @@ public final class KeyIndex {
         items[2 * item] = rank;
         items[2 * item + 1] = slot;
         firstRanks[run] = items[0];
+    }
+
+    /** Founding accounts come in rising order, and need no search. Their runs are left full, so they take the least memory. */
+    private void append(long rank, int slot) {
+        int run = count - 1;
+        int item = sizes[run];
+        if (item == MAX_RUN) {
+            insertRun(count, new long[] {rank, slot});
+            return;
+        }
+        resize(run, item + 1);
+        runs[run][2 * item] = rank;
+        runs[run][2 * item + 1] = slot;
     }
 
     /** The key must be in the index, and still in its old slot. */

@@ -1,11 +1,18 @@
 package granary.execution.ledger.register;
 
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.HashDomain;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.RecordKey;
+import granary.protocol.register.RegisterLeaf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +25,9 @@ public final class LeafStore {
 
     /** A group begins with the offset of each of its leaves, and of the end of the last. */
     private static final int HEADER_BYTES = (GROUP_SIZE + 1) * Integer.BYTES;
+
+    /** The slots that one core patches at a time. They are whole groups, so no two cores write the same array. */
+    private static final int SLOTS_PER_PART = 256 * GROUP_SIZE;
 
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -33,11 +43,52 @@ public final class LeafStore {
      * will write that leaf whole.
      */
     public void apply(LeafPatches patches) {
-        patches.forEach(0, Integer.MAX_VALUE, (slot, kept, tail, offset, length) -> {
-            if (kept <= length(slot)) {
-                write(slot, kept, tail, offset, length);
+        heapBytes += apply(patches, 0, Integer.MAX_VALUE);
+    }
+
+    /** Applies the lists in order, but only to the first so many slots, and to any that are in use. Each core takes its own slots. */
+    public void apply(List<LeafPatches> inOrder, int slots, Parallel parallel) {
+        reserve(slots);
+        int end = groups.length * GROUP_SIZE;
+        List<Long> growths = parallel.map(
+                Math.ceilDiv(end, SLOTS_PER_PART),
+                part -> inOrder.stream()
+                        .mapToLong(patches ->
+                                apply(patches, part * SLOTS_PER_PART, Math.min(end, (part + 1) * SLOTS_PER_PART)))
+                        .sum());
+        growths.forEach(growth -> heapBytes += growth);
+    }
+
+    /** Writes leaves into empty slots, from the start of a group on. */
+    void fill(int first, int count, IntFunction<RegisterLeaf> leaf, Parallel parallel) {
+        reserve(first + count);
+        int perPart = 32 * GROUP_SIZE;
+        parallel.forEach(Math.ceilDiv(count, perPart), part -> {
+            int bytes = HEADER_BYTES;
+            for (int from = part * perPart; from < Math.min(count, (part + 1) * perPart); from += GROUP_SIZE) {
+                byte[] group = encodeGroup(leaf, from, count, bytes);
+                groups[(first + from) / GROUP_SIZE] = group;
+                bytes = group.length;
             }
         });
+        for (int from = 0; from < count; from += GROUP_SIZE) {
+            heapBytes += groupOf(first + from).length;
+        }
+    }
+
+    /** Returns the hashes of so many leaves, back to back, from the start of a group on. */
+    byte[] hashes(int first, int count) {
+        var hashes = new byte[count * Hash.BYTES];
+        var ofGroup = new byte[GROUP_SIZE * Hash.BYTES];
+        var starts = new int[GROUP_SIZE + 1];
+        for (int done = 0; done < count; done += GROUP_SIZE) {
+            byte[] group = groupOf(first + done);
+            int some = Math.min(GROUP_SIZE, count - done);
+            Arrays.setAll(starts, item -> start(group, item));
+            HashDomain.LEAF.hashEach(group, starts, 0, some, ofGroup);
+            System.arraycopy(ofGroup, 0, hashes, done * Hash.BYTES, some * Hash.BYTES);
+        }
+        return hashes;
     }
 
     long heapBytes() {
@@ -99,18 +150,60 @@ public final class LeafStore {
 
     /** Keeps the first bytes of a leaf, and replaces the rest. */
     void write(int slot, int kept, byte[] tail, int offset, int length) {
+        int growth = writeUncounted(slot, kept, tail, offset, length);
+        if (growth != 0) {
+            heapBytes += growth;
+        }
+    }
+
+    /** Returns by how much the heap grew, which is for the caller to count, since several cores may be at work. */
+    private long apply(LeafPatches patches, int fromSlot, int untilSlot) {
+        var growth = new long[1];
+        patches.forEach(fromSlot, untilSlot, (slot, kept, tail, offset, length) -> {
+            if (kept <= length(slot)) {
+                growth[0] += writeUncounted(slot, kept, tail, offset, length);
+            }
+        });
+        return growth[0];
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int writeUncounted(int slot, int kept, byte[] tail, int offset, int length) {
         if (slot / GROUP_SIZE >= groups.length) {
-            int before = groups.length;
-            groups = Arrays.copyOf(groups, 2 * (slot / GROUP_SIZE) + 1);
+            reserve(2 * slot + 1);
+        }
+        byte[] before = groupOf(slot);
+        int growth = kept + length - length(slot);
+        byte[] group = growth == 0 ? before : resize(slot, growth);
+        System.arraycopy(tail, offset, group, start(group, slot % GROUP_SIZE) + kept, length);
+        return growth == 0 ? 0 : group.length - (before == EMPTY_GROUP ? 0 : before.length);
+    }
+
+    private void reserve(int slots) {
+        int before = groups.length;
+        if (Math.ceilDiv(slots, GROUP_SIZE) > before) {
+            groups = Arrays.copyOf(groups, Math.ceilDiv(slots, GROUP_SIZE));
             Arrays.fill(groups, before, groups.length, EMPTY_GROUP);
         }
-        int growth = kept + length - length(slot);
-        byte[] group = growth == 0 ? groupOf(slot) : resize(slot, growth);
-        System.arraycopy(tail, offset, group, start(group, slot % GROUP_SIZE) + kept, length);
+    }
+
+    private static byte[] encodeGroup(IntFunction<RegisterLeaf> leaf, int from, int until, int likelyBytes) {
+        var out = new LayoutWriter(likelyBytes).raw(EMPTY_GROUP);
+        var ends = new int[GROUP_SIZE];
+        for (int item = 0; item < GROUP_SIZE; item++) {
+            if (from + item < until) {
+                leaf.apply(from + item).write(out);
+            }
+            ends[item] = out.length();
+        }
+        byte[] group = out.toArray();
+        for (int item = 0; item < GROUP_SIZE; item++) {
+            INTS.set(group, (item + 1) * Integer.BYTES, ends[item]);
+        }
+        return group;
     }
 
     /** A full group has little room to spare. A group that is still filling up gets twice the room that it needs. */
-    @SuppressWarnings("ReferenceEquality")
     private byte[] resize(int slot, int growth) {
         byte[] before = groupOf(slot);
         int item = slot % GROUP_SIZE;
@@ -127,7 +220,6 @@ public final class LeafStore {
             INTS.set(group, later * Integer.BYTES, start(group, later) + growth);
         }
         groups[slot / GROUP_SIZE] = group;
-        heapBytes += group.length - (before == EMPTY_GROUP ? 0 : before.length);
         return group;
     }
 

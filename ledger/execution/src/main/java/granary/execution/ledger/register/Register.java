@@ -36,7 +36,7 @@ public final class Register {
     public static final int NO_SLOT = AccountSlots.ABSENT;
 
     /** Leaves are hashed this many at a time when a register is loaded. */
-    private static final int LOADED_AT_ONCE = 1 << 16;
+    private static final int LOADED_AT_ONCE = 1 << 17;
 
     /** The new content of a leaf whose key stays the same. */
     public record Replacement(int slot, RegisterLeaf leaf) {}
@@ -59,60 +59,47 @@ public final class Register {
      *
      * @param keyedHash decides where accounts are looked up in memory, and nothing else
      */
-    public Register(LeafStore leaves, int size, KeyedHash keyedHash) {
+    public Register(LeafStore leaves, int size, KeyedHash keyedHash, Parallel parallel) {
         MalformedException.require(size > 0 && leaves.length(size - 1) > 0, "the register is cut short");
         this.leaves = leaves;
         this.size = size;
         this.keyedHash = keyedHash;
         accountSlots = new AccountSlots(leaves, keyedHash);
         writes = new SplitWrites(leaves);
-        var copies = new LeafCopies();
-        for (int first = 0; first < size; first += LOADED_AT_ONCE) {
-            int end = Math.min(size, first + LOADED_AT_ONCE);
-            int[] slots = IntStream.range(first, end).toArray();
-            for (int slot : slots) {
-                addToIndexes(keyAt(slot), slot);
-                copies.add(leaves, slot);
-            }
-            tree.update(end, List.of(new ChangedNodes(slots, copies.hashes())), Parallel.SERIAL);
-            copies.clear();
-        }
+        parallel.all(this::indexKeys, () -> accountSlots.addAll(size), () -> hashLeaves(parallel));
     }
 
-    /** Returns the leaves of height 0, which lie in the order of their keys. */
-    public static LeafStore openingLeaves(Epoch epoch, OpeningAccounts opening) {
-        var loader = new Consumer<RegisterRecord>() {
-            final LeafStore leaves = new LeafStore();
-
-            @Nullable
-            RegisterRecord previous;
-
-            int size;
-
-            @Override
-            public void accept(RegisterRecord record) {
-                link(record.key());
-                previous = record;
-            }
-
-            void link(RecordKey next) {
-                if (previous != null) {
-                    leaves.write(size++, new RegisterLeaf(next, previous).encode());
-                }
-            }
-        };
-        opening.forEachRecord(epoch.genesis(), loader);
-        loader.link(RegisterLeaf.read(loader.leaves.reader(0)).record().key());
-        return loader.leaves;
+    public Register(LeafStore leaves, int size, KeyedHash keyedHash) {
+        this(leaves, size, keyedHash, Parallel.SERIAL);
     }
 
-    public static Register open(Epoch epoch, OpeningAccounts opening, KeyedHash keyedHash) {
-        LeafStore leaves = openingLeaves(epoch, opening);
+    public static Register open(Epoch epoch, OpeningAccounts opening, KeyedHash keyedHash, Parallel parallel) {
+        LeafStore leaves = OpeningLeaves.of(epoch, opening, parallel);
         int size = 0;
         while (leaves.length(size) > 0) {
             size++;
         }
-        return new Register(leaves, size, keyedHash);
+        return new Register(leaves, size, keyedHash, parallel);
+    }
+
+    private void indexKeys() {
+        for (int slot = 0; slot < size; slot++) {
+            index.add(keyAt(slot), slot);
+        }
+    }
+
+    private void hashLeaves(Parallel parallel) {
+        for (int next = 0; next < size; next += LOADED_AT_ONCE) {
+            int first = next;
+            int end = Math.min(size, first + LOADED_AT_ONCE);
+            List<ChangedNodes> pages = parallel.map(Math.ceilDiv(end - first, LeafRange.PAGE_SIZE), page -> {
+                int from = first + page * LeafRange.PAGE_SIZE;
+                int[] slots = IntStream.range(from, Math.min(end, from + LeafRange.PAGE_SIZE))
+                        .toArray();
+                return new ChangedNodes(slots, leaves.hashes(from, slots.length));
+            });
+            tree.update(end, pages, parallel);
+        }
     }
 
     /** How many records it has. */
@@ -290,19 +277,16 @@ public final class Register {
                 .toList();
     }
 
-    private void addToIndexes(RecordKey key, int slot) {
-        index.add(key, slot);
-        if (key instanceof RecordKey.OfAccount(long number)) {
-            accountSlots.add(number, slot);
-        }
-    }
-
     private void add(RegisterRecord record) {
         int previous = index.floor(record.key());
         RegisterLeaf neighbour = leaf(previous);
         writes.write(previous, new RegisterLeaf(record.key(), neighbour.record()).encode());
         writes.write(size, new RegisterLeaf(neighbour.next(), record).encode());
-        addToIndexes(record.key(), size++);
+        index.add(record.key(), size);
+        if (record.key() instanceof RecordKey.OfAccount(long number)) {
+            accountSlots.add(number, size);
+        }
+        size++;
     }
 
     private void remove(RecordKey key) {

@@ -8,6 +8,7 @@ import granary.execution.ledger.dedup.KeyedHash;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
+import granary.protocol.port.Parallel;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Hold;
@@ -45,7 +46,8 @@ class RegisterTest {
     private final List<RegisterChange> changes = new ArrayList<>();
     private final List<List<RegisterLeaf>> earlier = new ArrayList<>();
     private final Fixture fixture = new Fixture(List.of(1L));
-    private final Register register = Register.open(fixture.genesis, fixture.opening, new KeyedHash(1));
+    private final Register register =
+            Register.open(fixture.genesis, fixture.opening, new KeyedHash(1), Parallel.SERIAL);
 
     RegisterTest() {
         fixture.opening.forEachRecord(fixture.genesis, record -> {
@@ -120,7 +122,7 @@ class RegisterTest {
 
     @Test
     void patchesRebuildItFromGenesisOrFromOneSweepWithNothingUnderIt() {
-        LeafStore fromGenesis = Register.openingLeaves(fixture.genesis, fixture.opening);
+        LeafStore fromGenesis = OpeningLeaves.of(fixture.genesis, fixture.opening, Parallel.SERIAL);
         change(0, 0, 3000);
         fromGenesis.apply(changes.getLast().redo());
         var fromSweep = new LeafStore();
@@ -141,7 +143,7 @@ class RegisterTest {
 
     @Test
     void mergedPatchesRebuildItAsTheBlocksOwnDo() {
-        LeafStore fromGenesis = Register.openingLeaves(fixture.genesis, fixture.opening);
+        LeafStore fromGenesis = OpeningLeaves.of(fixture.genesis, fixture.opening, Parallel.SERIAL);
         var fromSweep = new LeafStore();
         change(0, 0, 3000);
         for (int cursor = 0, done = 0; cursor < register.size(); done = changes.size()) {

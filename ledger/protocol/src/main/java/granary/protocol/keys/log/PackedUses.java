@@ -60,6 +60,10 @@ public final class PackedUses implements Encodable {
         return new LayoutReader(bytes.array()).each(count(), KeyUse::read);
     }
 
+    public TimedKeys timedKeys() {
+        return new TimedKeys(bytes.array(), starts);
+    }
+
     /** Returns a copy of the bytes of the entries from {@code first} up to, but not including, {@code end}. */
     public byte[] copyOfRange(int first, int end) {
         return Arrays.copyOfRange(bytes.array(), starts[first], starts[end]);
