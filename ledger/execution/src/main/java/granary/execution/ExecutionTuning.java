@@ -21,7 +21,7 @@ public record ExecutionTuning(
     public static final ExecutionTuning STANDARD = new ExecutionTuning(
             256,
             128,
-            new Checkpointer.Period(64, 180_000),
+            new Checkpointer.Period(32, 180_000),
             new StateSyncClient.Limits(512, 15_000),
             IndexMode.KEEP,
             4096);
