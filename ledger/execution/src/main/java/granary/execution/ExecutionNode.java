@@ -194,6 +194,7 @@ public final class ExecutionNode implements NodeMachine {
         host.clock().every(TICK_MILLIS, () -> {
             chain.tick();
             withReplica(this::tick);
+            supply.tick(replica != null && replica.isAtTip());
             history.tick(replica);
         });
     }

@@ -79,12 +79,13 @@ record NodeRouter(
     private void fromStorage(NodeId peer, Message message) {
         switch (message) {
             case StorageMessage.Forwarded forwarded -> {
-                if (replica.get().filter(Replica::isAtTip).isPresent()) {
+                boolean isAtTip = replica.get().filter(Replica::isAtTip).isPresent();
+                if (isAtTip) {
                     chain.follower()
                             .expectBlockWithin((host.workers().isCrowded() ? 2 : 1) * timing.tickMillis()
                                     + timing.viewDeadlineMillis());
-                    supply.receive(peer, forwarded);
                 }
+                supply.receive(peer, forwarded, isAtTip);
             }
             case StorageMessage.SealRequest _ -> sendSeal(peer);
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);

@@ -22,6 +22,7 @@ import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.message.StorageMessage.Forwarded;
+import granary.protocol.message.StorageMessage.PauseForwarding;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.Store;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,11 +47,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     /** The batches of a block this old are fetched together, since no forwarded piece of them is still on its way. */
     private static final long MISSED_MILLIS = 1000;
 
+    /** An executor that is behind expects a forwarded piece's batch in a block of at most this long after the piece arrived. */
+    private static final long ORDERED_WITHIN_MILLIS = 2000;
+
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
     private final PieceFetcher fetcher;
     private final ForwardedPieces forwarded;
+    private final LateForwarders lateForwarders;
     private final PrefetchBudget prefetch;
     private final BatchChecker checker;
     private final EarlyFetcher earlyFetcher;
@@ -71,6 +77,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
+        lateForwarders = new LateForwarders(host.clock());
         prefetch = new PrefetchBudget(verifier.epoch(), host.clock());
         checker = new BatchChecker(verifier, host.workers(), this::onChecked);
         earlyFetcher = new EarlyFetcher(verifier, host, forwarded, prefetch, this);
@@ -138,11 +145,27 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         checker.dispatch();
     }
 
-    void receive(NodeId holder, Forwarded message, boolean mayCheckAhead) {
+    void receive(NodeId holder, Forwarded message, boolean isBehind) {
         if (prefetch.listensTo(holder)) {
-            message.pieces().forEach(store -> keep(holder, store, mayCheckAhead));
+            protectPieces(isBehind);
+            message.pieces().forEach(store -> keep(holder, store, !isBehind));
             checker.dispatch();
         }
+    }
+
+    /** A piece that finds no room, or comes too late, is fetched as well, so the link would carry it twice. */
+    void pauseUselessForwarding(boolean isBehind) {
+        protectPieces(isBehind);
+        var useless = new TreeSet<>(forwarded.fullHolders());
+        useless.addAll(lateForwarders.holders());
+        if (!useless.isEmpty() && epoch.version() >= ProtocolVersions.THIRD) {
+            host.network().sendToAll(useless, new PauseForwarding());
+        }
+    }
+
+    /** At the tip nothing is protected, since the piece that has waited longest is then the least likely to be ordered. */
+    private void protectPieces(boolean isBehind) {
+        forwarded.needThoseAfter(isBehind ? prefetch.ledgerMillis() - ORDERED_WITHIN_MILLIS : Long.MAX_VALUE);
     }
 
     @Override
@@ -154,14 +177,19 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
+        lateForwarders.onPiece(holder, prefetch.isOrdered(batch));
         if (awaited.containsKey(batch)) {
             fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
         } else if (prefetch.isChecking(batch)) {
-            forwarded.keep(holder, batch, store);
+            forwarded.keep(holder, batch, store, host.clock().wallMillis());
         } else if (prefetch.wants(batch, header)) {
-            earlyFetcher.onForwarded(holder, batch, store.signedHeader());
+            if (mayCheckAhead) {
+                earlyFetcher.onForwarded(holder, batch, store.signedHeader());
+            }
             BatchDelivery delivery =
-                    forwarded.keep(holder, batch, store) && mayCheckAhead ? prefetch.admit(batch, header) : null;
+                    forwarded.keep(holder, batch, store, host.clock().wallMillis()) && mayCheckAhead
+                            ? prefetch.admit(batch, header)
+                            : null;
             if (delivery != null) {
                 checker.add(new Unordered(delivery, store.signedHeader(), holder, forwarded.copyOf(batch)));
             }

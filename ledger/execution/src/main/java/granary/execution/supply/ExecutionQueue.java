@@ -102,11 +102,15 @@ public final class ExecutionQueue {
     }
 
     /**
-     * While ordered batches are waiting for room, forwarded pieces are only kept. To fetch them later would add to the
-     * work of an executor that is already behind.
+     * While the executor is loading or catching up, or ordered batches are waiting for room, forwarded pieces are only kept. To fetch
+     * them later would add to the work of an executor that is already behind.
      */
-    public void receive(NodeId holder, StorageMessage.Forwarded forwarded) {
-        batches.receive(holder, forwarded, waiting.isEmpty());
+    public void receive(NodeId holder, StorageMessage.Forwarded forwarded, boolean isAtTip) {
+        batches.receive(holder, forwarded, isBehind(isAtTip));
+    }
+
+    public void tick(boolean isAtTip) {
+        batches.pauseUselessForwarding(isBehind(isAtTip));
     }
 
     public void receive(NodeId orderer, Notarized notarized) {
@@ -158,6 +162,10 @@ public final class ExecutionQueue {
         waiting.clear();
         startedWeight = 0;
         startedBatches = 0;
+    }
+
+    private boolean isBehind(boolean isAtTip) {
+        return !isAtTip || !waiting.isEmpty();
     }
 
     private void startMore() {

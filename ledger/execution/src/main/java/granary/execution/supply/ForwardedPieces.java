@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -18,7 +19,8 @@ import java.util.TreeMap;
 /**
  * Buffers the pieces that holders forward before their batch is ordered. No hash or signature here has been checked.
  * Each holder has its own quota, in which its oldest piece is evicted first, so a Byzantine holder can evict only its
- * own.
+ * own. But an executor that is behind needs its oldest pieces next. It then refuses the new one, and the quota counts as
+ * full until it has used the others.
  */
 final class ForwardedPieces {
     /** The unordered pieces that are kept from one storage node, at the standard capacity. */
@@ -35,16 +37,20 @@ final class ForwardedPieces {
     /** This is longer than any true Merkle path, and keeps a forged one from taking memory outside the quota. */
     private static final int MAX_PATH_HASHES = 8;
 
+    private record Kept(int bytes, long arrivedMillis) {}
+
     private static final class Share {
-        final LinkedHashMap<Hash, Piece> oldestFirst = new LinkedHashMap<>();
+        final LinkedHashMap<Hash, Kept> oldestFirst = new LinkedHashMap<>();
         int bytes;
+        boolean isFull;
     }
 
     private final BatchCode code;
     private final int faultyHolders;
-    private final Map<NodeId, Share> shares = new HashMap<>();
+    private final Map<NodeId, Share> shares = new TreeMap<>();
     private final Map<Hash, SortedMap<NodeId, Piece>> byBatch = new HashMap<>();
     private long bytes;
+    private long neededAfterMillis = Long.MAX_VALUE;
     private int mostPiecesEach;
     private int mostBytesEach;
     private int mostDoubtfulBytesEach;
@@ -61,8 +67,26 @@ final class ForwardedPieces {
         mostDoubtfulBytesEach = capacity.scaled(MAX_DOUBTFUL_BYTES_EACH);
     }
 
-    /** Keeps the piece if it is this holder's own. Returns whether it was the last that its batch lacked. */
-    boolean keep(NodeId holder, Hash batch, Store store) {
+    /** No piece that arrived after this time is evicted. */
+    void needThoseAfter(long wallMillis) {
+        neededAfterMillis = wallMillis;
+    }
+
+    /** Returns the holders of which a piece has been refused, and whose earlier pieces are still needed. */
+    List<NodeId> fullHolders() {
+        var full = new ArrayList<NodeId>();
+        shares.forEach((holder, share) -> {
+            share.isFull &= !share.oldestFirst.isEmpty()
+                    && isNeeded(share.oldestFirst.lastEntry().getValue());
+            if (share.isFull) {
+                full.add(holder);
+            }
+        });
+        return full;
+    }
+
+    /** Keeps the piece if it is this holder's own, and has room. Returns whether it was the last that its batch lacked. */
+    boolean keep(NodeId holder, Hash batch, Store store, long wallMillis) {
         Piece piece = store.piece();
         if (piece.index() != code.pieceOf(holder.index(), batch)
                 || piece.data().length()
@@ -74,33 +98,52 @@ final class ForwardedPieces {
         if (share.oldestFirst.containsKey(batch)) {
             return false;
         }
-        while (!share.oldestFirst.isEmpty()
-                && (share.oldestFirst.size() >= mostPiecesEach
-                        || share.bytes + piece.data().length() > mostBytesEach)) {
-            drop(holder, share.oldestFirst.firstEntry().getKey());
-        }
-        share.oldestFirst.put(batch, piece);
+        share.oldestFirst.put(batch, new Kept(piece.data().length(), wallMillis));
         charge(share, piece.data().length());
         SortedMap<NodeId, Piece> pieces = byBatch.computeIfAbsent(batch, _ -> new TreeMap<>());
         pieces.put(holder, piece);
-        if (share.bytes > mostDoubtfulBytesEach) {
-            dropOldestDoubtful(holder, share);
+        while (share.oldestFirst.size() > mostPiecesEach
+                || (share.bytes > mostBytesEach && share.oldestFirst.size() > 1)) {
+            if (!evict(holder, share, share.oldestFirst.firstEntry().getKey(), batch)) {
+                return false;
+            }
+        }
+        for (Hash doubtful : doubtfulExcessOf(share)) {
+            if (!evict(holder, share, doubtful, batch)) {
+                return false;
+            }
         }
         return pieces.size() == code.piecesNeeded();
     }
 
-    private void dropOldestDoubtful(NodeId holder, Share share) {
+    /** If the old piece is still needed, this drops the new one in its place, and returns false. */
+    private boolean evict(NodeId holder, Share share, Hash old, Hash arrived) {
+        boolean refused = isNeeded(Objects.requireNonNull(share.oldestFirst.get(old)));
+        share.isFull |= refused;
+        drop(holder, refused ? arrived : old);
+        return !refused;
+    }
+
+    private boolean isNeeded(Kept piece) {
+        return piece.arrivedMillis > neededAfterMillis;
+    }
+
+    /** Returns the batches whose pieces are over the quota of doubtful ones, oldest first. */
+    private List<Hash> doubtfulExcessOf(Share share) {
+        if (share.bytes <= mostDoubtfulBytesEach) {
+            return List.of();
+        }
         int doubtfulBytes = 0;
         var excess = new ArrayList<Hash>();
-        for (Map.Entry<Hash, Piece> kept : share.oldestFirst.reversed().entrySet()) {
+        for (Map.Entry<Hash, Kept> kept : share.oldestFirst.reversed().entrySet()) {
             if (Objects.requireNonNull(byBatch.get(kept.getKey())).size() <= faultyHolders) {
-                doubtfulBytes += kept.getValue().data().length();
+                doubtfulBytes += kept.getValue().bytes;
                 if (doubtfulBytes > mostDoubtfulBytesEach) {
                     excess.add(kept.getKey());
                 }
             }
         }
-        excess.forEach(batch -> drop(holder, batch));
+        return excess.reversed();
     }
 
     boolean has(Hash batch) {
@@ -133,11 +176,11 @@ final class ForwardedPieces {
     /** Removes the holder's piece of the batch, if it is here. */
     void drop(NodeId holder, Hash batch) {
         Share share = shares.computeIfAbsent(holder, _ -> new Share());
-        Piece piece = share.oldestFirst.remove(batch);
+        Kept piece = share.oldestFirst.remove(batch);
         if (piece == null) {
             return;
         }
-        charge(share, -piece.data().length());
+        charge(share, -piece.bytes);
         byBatch.computeIfPresent(batch, (_, pieces) -> {
             pieces.remove(holder);
             return pieces.isEmpty() ? null : pieces;

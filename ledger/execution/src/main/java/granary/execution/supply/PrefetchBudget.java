@@ -79,6 +79,11 @@ final class PrefetchBudget {
         }
     }
 
+    /** The time of the latest block whose batches have been asked for. */
+    long ledgerMillis() {
+        return ledgerMillis;
+    }
+
     boolean listensTo(NodeId holder) {
         return ignoredUntilMillis[holder.index()] <= clock.steadyMillis();
     }
@@ -93,7 +98,11 @@ final class PrefetchBudget {
                 && header.epochNumber() == epoch.number()
                 && epoch.hasLane(header.disperser())
                 && !admitted.containsKey(batch)
-                && !ordered.containsKey(batch);
+                && !isOrdered(batch);
+    }
+
+    boolean isOrdered(Hash batch) {
+        return ordered.containsKey(batch);
     }
 
     /** Whether the batch has been admitted, and has no verdict yet. */

@@ -37,6 +37,31 @@ class ForwardedPiecesTest {
     }
 
     @Test
+    void anExecutorThatIsBehindKeepsItsOldestPiecesAndIsFullUntilItHasUsedThem() {
+        forwarded.needThoseAfter(-1);
+        keep(HONEST, 0, 100);
+        IntStream.range(0, 1000).forEach(batch -> keep(FLOODER, batch, 1));
+
+        assertThat(forwarded.has(batch(999))).isFalse();
+        assertThat(forwarded.take(batch(0))).containsOnlyKeys(HONEST, FLOODER);
+        assertThat(forwarded.fullHolders()).containsExactly(FLOODER);
+
+        IntStream.range(1, ForwardedPieces.MAX_PIECES_EACH).forEach(batch -> forwarded.take(batch(batch)));
+        assertThat(forwarded.fullHolders()).isEmpty();
+    }
+
+    @Test
+    void piecesThatTheChainHasPassedMakeNoQuotaFull() {
+        IntStream.range(0, 1000).forEach(batch -> keep(FLOODER, batch, 1));
+        forwarded.needThoseAfter(999);
+
+        keep(FLOODER, 1000, 1);
+
+        assertThat(forwarded.has(batch(1000))).isTrue();
+        assertThat(forwarded.fullHolders()).isEmpty();
+    }
+
+    @Test
     void largePiecesAreBoundedByTheirBytes() {
         IntStream.range(0, 5).forEach(batch -> keep(FLOODER, batch, BatchHeader.MAX_LENGTH));
 
@@ -49,7 +74,8 @@ class ForwardedPiecesTest {
     void onlyEachHoldersOwnPieceCompletesABatch() {
         assertThat(keep(FLOODER, 0, 100)).isFalse();
         assertThat(keep(FLOODER, 0, 100)).isFalse();
-        assertThat(forwarded.keep(NodeId.storage(3), batch(0), store(0, 100))).isFalse();
+        assertThat(forwarded.keep(NodeId.storage(3), batch(0), store(0, 100), 0))
+                .isFalse();
 
         assertThat(keep(HONEST, 0, 100)).isTrue();
     }
@@ -62,7 +88,7 @@ class ForwardedPiecesTest {
     }
 
     private boolean keep(NodeId holder, int batch, int length) {
-        return forwarded.keep(holder, batch(batch), store(holder.index(), length));
+        return forwarded.keep(holder, batch(batch), store(holder.index(), length), batch);
     }
 
     private Store store(int index, int length) {

@@ -191,6 +191,12 @@ public sealed interface StorageMessage extends Message {
      */
     record Repairing() implements StorageMessage {}
 
+    /**
+     * An executor that has no room for a storage node's forwarded pieces, or gets them too late, asks it to forward none for
+     * a short while. It repeats this for as long as that holds. Only version 3 and later have this message.
+     */
+    record PauseForwarding() implements StorageMessage {}
+
     /** A storage node that has expired pieces to delete asks an executor for its latest seal. */
     record SealRequest() implements StorageMessage {}
 

@@ -59,6 +59,7 @@ final class StorageWire {
                                 .map(placed -> pack(
                                         layout -> layout.u8(placed.getKey()).put(placed.getValue())))
                                 .toList()));
+            case StorageMessage.PauseForwarding() -> out.setPauseForwarding(true);
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case LaneShared(var processes) ->
                 out.setLaneShared(Storage.LaneShared.newBuilder().setProcesses(processes));
@@ -90,6 +91,7 @@ final class StorageWire {
             case PIECE_REQUEST -> decodeRequest(in.getPieceRequest());
             case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
+            case PAUSE_FORWARDING -> new StorageMessage.PauseForwarding();
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
             case SEAL_REQUEST -> new SealRequest();

@@ -27,8 +27,10 @@ import granary.storage.store.BatchKey;
 import granary.storage.store.PieceStore;
 import granary.storage.store.StoredPiece;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -48,6 +50,9 @@ public final class PieceReceiver {
     /** Pieces of this size in all do not wait for the tick, since more could not be forwarded at once. Only a small committee has such large ones. */
     private static final int MAX_WAITING_BYTES = 960 << 10;
 
+    /** An executor that asks for a pause gets no forwarded piece for this long. It asks four times a second, so one request may be lost. */
+    private static final long PAUSE_MILLIS = 600;
+
     private record Arrival(Peer sender, BatchKey key, Store store, boolean forwarded) {}
 
     private final NodeIdentity identity;
@@ -59,6 +64,7 @@ public final class PieceReceiver {
     private final Acknowledger acknowledger;
     private final List<Arrival> arrivals = new ArrayList<>();
     private final ExpectedLanes expectedLanes = new ExpectedLanes();
+    private final Map<NodeId, Long> pausedUntilMillis = new HashMap<>();
     private Clock.Timer deadline = Clock.Timer.NONE;
     private int waitingBytes;
 
@@ -104,6 +110,10 @@ public final class PieceReceiver {
         if (!wanted.isEmpty()) {
             host.network().send(sender, new PiecesWanted(wanted));
         }
+    }
+
+    public void pauseForwardingTo(NodeId executor) {
+        pausedUntilMillis.put(executor, host.clock().steadyMillis() + PAUSE_MILLIS);
     }
 
     private void take(Peer sender, BatchKey key, Store store) {
@@ -202,8 +212,10 @@ public final class PieceReceiver {
             }
         }
         if (!message.isEmpty()) {
+            long nowMillis = host.clock().steadyMillis();
             List<NodeId> executors = identity.epoch().execution().nodes().stream()
                     .filter(host.network()::hasRoom)
+                    .filter(executor -> pausedUntilMillis.getOrDefault(executor, nowMillis) <= nowMillis)
                     .toList();
             host.network().sendToAll(executors, new Forwarded(message));
         }
