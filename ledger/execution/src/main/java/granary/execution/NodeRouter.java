@@ -35,7 +35,7 @@ record NodeRouter(
         Supplier<Optional<Replica>> replica) {
     void route(Peer sender, Message message) {
         switch (sender) {
-            case Guest leaver when message instanceof StorageMessage.Pieces pieces -> onPieces(leaver, pieces);
+            case Guest leaver when message instanceof StorageMessage.PiecesAnswer pieces -> onPieces(leaver, pieces);
             case Guest guest when guest.layer() == Layer.EXECUTION -> answer(guest, message);
             case Guest newcomer when message instanceof StorageMessage.SealRequest -> sendSeal(newcomer);
             case NodeId node when node.layer() == Layer.EXECUTION -> fromExecutor(node, message);
@@ -79,21 +79,22 @@ record NodeRouter(
     private void fromStorage(NodeId peer, Message message) {
         switch (message) {
             case StorageMessage.Forwarded forwarded -> {
-                if (replica.get().filter(Replica::isAtTip).isPresent()) {
+                boolean isAtTip = replica.get().filter(Replica::isAtTip).isPresent();
+                if (isAtTip) {
                     chain.follower()
                             .expectBlockWithin((host.workers().isCrowded() ? 2 : 1) * timing.tickMillis()
                                     + timing.viewDeadlineMillis());
-                    supply.receive(peer, forwarded);
                 }
+                supply.receive(peer, forwarded, isAtTip);
             }
             case StorageMessage.SealRequest _ -> sendSeal(peer);
             case StorageMessage.PieceRequest request -> voidBatches.onRequest(peer, request);
-            case StorageMessage.Pieces pieces -> onPieces(peer, pieces);
+            case StorageMessage.PiecesAnswer pieces -> onPieces(peer, pieces);
             default -> host.monitor().unexpected(peer);
         }
     }
 
-    private void onPieces(Peer holder, StorageMessage.Pieces pieces) {
+    private void onPieces(Peer holder, StorageMessage.PiecesAnswer pieces) {
         supply.receive(holder, pieces);
         repair.receive(holder, pieces);
     }

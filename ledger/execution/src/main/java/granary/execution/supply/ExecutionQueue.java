@@ -102,18 +102,22 @@ public final class ExecutionQueue {
     }
 
     /**
-     * While ordered batches are waiting for room, forwarded pieces are only kept. To fetch them later would add to the
-     * work of an executor that is already behind.
+     * While the executor is loading or catching up, or ordered batches are waiting for room, forwarded pieces are only kept. To fetch
+     * them later would add to the work of an executor that is already behind.
      */
-    public void receive(NodeId holder, StorageMessage.Forwarded forwarded) {
-        batches.receive(holder, forwarded, waiting.isEmpty());
+    public void receive(NodeId holder, StorageMessage.Forwarded forwarded, boolean isAtTip) {
+        batches.receive(holder, forwarded, isBehind(isAtTip));
+    }
+
+    public void tick(boolean isAtTip) {
+        batches.pauseUselessForwarding(isBehind(isAtTip));
     }
 
     public void receive(NodeId orderer, Notarized notarized) {
         notarizedBlocks.receive(verifier, orderer, notarized);
     }
 
-    public void receive(Peer holder, StorageMessage.Pieces pieces) {
+    public void receive(Peer holder, StorageMessage.PiecesAnswer pieces) {
         batches.receive(holder, pieces);
     }
 
@@ -160,6 +164,10 @@ public final class ExecutionQueue {
         startedBatches = 0;
     }
 
+    private boolean isBehind(boolean isAtTip) {
+        return !isAtTip || !waiting.isEmpty();
+    }
+
     private void startMore() {
         while (!waiting.isEmpty()
                 && startedWeight < verifier.epoch().capacity().scaled(MAX_STARTED_WEIGHT)
@@ -182,7 +190,7 @@ public final class ExecutionQueue {
         StorageVerifier ofBlock = verifier.at(block.header().epoch()).storage();
         host.workers().run(() -> ofBlock.certificate(block.certificate()), verdict -> {
             if (started.contains(next)) {
-                next.deliveries = batches.deliver(certifiedIn(block, verdict));
+                next.deliveries = batches.deliver(block.header(), certifiedIn(block, verdict));
                 listener.batchChecked();
             }
         });

@@ -54,13 +54,15 @@ public record Direction(End from, End to) {
     private boolean carriesStorage(Envelope envelope) {
         return switch (envelope.getStorage().getKindCase()) {
             case STORE, PIECES_OFFERED -> is(End.MEMBER, End.HOLDER) || is(End.HOLDER, End.HOLDER);
-            case STRIPE_REQUEST, STRIPE_PIECES, REPAIRING -> is(End.HOLDER, End.HOLDER);
+            case REPAIRING -> is(End.HOLDER, End.HOLDER);
+            case STRIPE_REQUEST -> is(End.HOLDER, End.HOLDER) || is(End.EXECUTOR, End.HOLDER);
+            case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
             case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
-            case SEALED -> is(End.EXECUTOR, End.HOLDER);
+            case SEALED, PAUSE_FORWARDING -> is(End.EXECUTOR, End.HOLDER);
             case PIECE_REQUEST, SEAL_REQUEST, LANE_SUSPENDED, LANE_SHARED, KIND_NOT_SET -> true;
         };
     }

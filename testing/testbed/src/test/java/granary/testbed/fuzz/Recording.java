@@ -112,7 +112,7 @@ final class Recording implements Observer {
     private void forceSnapshot(SimNode executor) {
         SimNetwork.Rule noPieces = ledger.world()
                 .links()
-                .drop(sent -> sent.to().equals(executor) && sent.carries(StorageMessage.Pieces.class));
+                .drop(sent -> sent.to().equals(executor) && sent.carries(StorageMessage.PiecesAnswer.class));
         ledger.world().runUntil(() -> executor.monitor().metric("snapshot.adopted") > 0);
         noPieces.lift();
     }
@@ -151,6 +151,7 @@ final class Recording implements Observer {
                         0),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
+                new StorageMessage.PauseForwarding(),
                 new StorageMessage.Sealed(outcomes.seal()),
                 new OrderingMessage.EchoRequest(1),
                 new OrderingMessage.Echo(1, 0, 1, false),
@@ -175,7 +176,7 @@ final class Recording implements Observer {
                 new MembershipMessage.EpochConfirmed(1),
                 new ClientMessage.NotIndexed(1),
                 new OperatorMessage.StateRequest(),
-                new OperatorMessage.OwnState(NodeStatus.State.READY),
+                new OperatorMessage.OwnState(NodeStatus.State.READY, true),
                 new OperatorMessage.Records(
                         4, saved.receipt().seal(), List.of(saved.receipt().block()))));
         Stream.of(
@@ -232,7 +233,7 @@ final class Recording implements Observer {
                 new ClientMessage.Refusals(
                         5, new RefusalPage(List.of(receipt.receipt().proven().result()), 4, 0)),
                 new OperatorMessage.StatusRequest(1),
-                new OperatorMessage.Status(1, NodeStatus.ready(2), new TreeMap<>(Map.of("view", 4L))),
+                new OperatorMessage.Status(1, NodeStatus.verifiedAt(2), new TreeMap<>(Map.of("view", 4L))),
                 new OperatorMessage.RootsRequest(2, 1),
                 new OperatorMessage.Roots(2, List.of()),
                 new OperatorMessage.RecordsRequest(4, 1),
