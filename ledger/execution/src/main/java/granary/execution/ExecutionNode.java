@@ -249,6 +249,7 @@ public final class ExecutionNode implements NodeMachine {
     public void connected(Peer peer) {
         chain.connected(peer);
         stateSyncClient.connected(peer);
+        supply.connected(peer);
         if (peer instanceof NodeId node && node.layer() == Layer.ORDERING) {
             withReplica(current -> reports.onConnected(node, current.height()));
         }

@@ -27,6 +27,9 @@ final class BatchDelivery {
 
     long orderedMillis;
 
+    /** Whether its block was already old when the executor came to it. */
+    boolean isMissed;
+
     /** Whether {@link EarlyFetcher} has begun to fetch the batch, and has not got it. */
     boolean lacksPieces;
 

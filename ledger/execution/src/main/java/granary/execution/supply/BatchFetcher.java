@@ -1,5 +1,6 @@
 package granary.execution.supply;
 
+import java.util.stream.Stream;
 import granary.execution.ledger.PackedTransactions;
 import granary.execution.supply.BatchChecker.Checked;
 import granary.execution.supply.BatchChecker.Misforwarded;
@@ -53,7 +54,11 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
+
+    /** Of these, the first fetches for recent blocks, and the second for those that were missed. */
     private final PieceFetcher fetcher;
+
+    private final PieceFetcher backlog;
     private final ForwardedPieces forwarded;
     private final LateForwarders lateForwarders;
     private final PrefetchBudget prefetch;
@@ -75,6 +80,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         this.listener = listener;
         epoch = verifier.epoch();
         fetcher = priority == Priority.LIVE ? new PieceFetcher(verifier, host) : PieceFetcher.forRepair(verifier, host);
+        backlog = priority == Priority.LIVE ? PieceFetcher.forBacklog(verifier, host) : fetcher;
         forwarded =
                 new ForwardedPieces(verifier.batches().code(), epoch.storage().faults(), epoch.capacity());
         lateForwarders = new LateForwarders(host.clock());
@@ -85,11 +91,15 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     void enter(Verifier next) {
         epoch = next.epoch();
-        fetcher.enter(next);
+        fetchers().forEach(each -> each.enter(next));
         prefetch.enter(epoch);
         forwarded.sizeFor(epoch.capacity());
         checker.enter(next);
         earlyFetcher.enter(next);
+    }
+
+    void connected(Peer peer) {
+        backlog.connected(peer);
     }
 
     void onNotarized(Block block) {
@@ -114,14 +124,14 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     /** The caller has checked the certificate that these batches come from. */
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
-        boolean inBulk = epoch.version() >= ProtocolVersions.THIRD
-                && host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
+        boolean isMissed = host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
+        boolean inBulk = isMissed && epoch.version() >= ProtocolVersions.THIRD;
         var missed = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries = batches.stream()
-                .map(batch -> deliver(batch, inBulk ? missed : null))
+                .map(batch -> deliver(batch, isMissed, inBulk ? missed : null))
                 .toList();
         if (!missed.isEmpty()) {
-            fetcher.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
+            backlog.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
         }
         checker.dispatch();
         return deliveries;
@@ -134,13 +144,13 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     void abandonAll() {
-        fetcher.cancelAll();
+        fetchers().forEach(PieceFetcher::cancelAll);
         awaited.clear();
         checker.forgetOrdered();
     }
 
     void receive(Peer holder, PiecesAnswer answer) {
-        fetcher.receive(holder, answer);
+        fetchers().forEach(each -> each.receive(holder, answer));
         earlyFetcher.receive(holder, answer);
         checker.dispatch();
     }
@@ -174,12 +184,16 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         var _ = checker.withdraw(batch);
     }
 
+    private Stream<PieceFetcher> fetchers() {
+        return Stream.of(fetcher, backlog).distinct();
+    }
+
     private void keep(NodeId holder, Store store, boolean mayCheckAhead) {
         BatchHeader header = store.signedHeader().header();
         Hash batch = header.id();
         lateForwarders.onPiece(holder, prefetch.isOrdered(batch));
         if (awaited.containsKey(batch)) {
-            fetcher.receive(holder, new Pieces(batch, List.of(store.piece())));
+            fetchers().forEach(each -> each.receive(holder, new Pieces(batch, List.of(store.piece()))));
         } else if (prefetch.isChecking(batch)) {
             forwarded.keep(holder, batch, store, host.clock().wallMillis());
         } else if (prefetch.wants(batch, header)) {
@@ -197,7 +211,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** A batch of which no piece is at hand is only added to {@code missed}, if there is such a list. */
-    private BatchDelivery deliver(CertifiedBatch certified, @Nullable List<CertifiedBatch> missed) {
+    private BatchDelivery deliver(CertifiedBatch certified, boolean isMissed, @Nullable List<CertifiedBatch> missed) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -206,6 +220,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery early = prefetch.claim(batch, certified.header());
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
+        delivery.isMissed = isMissed;
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
@@ -239,7 +254,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void fetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> fromCheck) {
         SortedMap<NodeId, Piece> atHand = forwarded.take(delivery.batch);
         atHand.putAll(fromCheck);
-        fetcher.fetch(
+        (delivery.isMissed ? backlog : fetcher).fetch(
                 certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
     }
 

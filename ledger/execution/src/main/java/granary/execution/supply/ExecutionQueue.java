@@ -109,6 +109,10 @@ public final class ExecutionQueue {
         batches.receive(holder, forwarded, isBehind(isAtTip));
     }
 
+    public void connected(Peer peer) {
+        batches.connected(peer);
+    }
+
     public void tick(boolean isAtTip) {
         batches.pauseUselessForwarding(isBehind(isAtTip));
     }

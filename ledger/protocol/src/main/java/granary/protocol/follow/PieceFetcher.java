@@ -59,6 +59,9 @@ public final class PieceFetcher {
      */
     private static final long PATIENT_TIMEOUT_MILLIS = 60_000;
 
+    /** An executor's longest wait for a piece of a block that it has missed, while most storage nodes' answers are that late. */
+    private static final long MISSED_TIMEOUT_MILLIS = 10_000;
+
     /** One request for many pieces asks each storage node for about so many bytes. */
     private static final int BULK_ANSWER_BYTES = 64 << 10;
 
@@ -99,6 +102,14 @@ public final class PieceFetcher {
     /** Returns such a fetcher whose timeout follows the median much further. Its owner must report to {@link #connected}. */
     public static PieceFetcher patient(Verifier verifier, Host host) {
         return new PieceFetcher(verifier, host, Priority.CATCHING_UP, PATIENT_TIMEOUT_MILLIS);
+    }
+
+    /**
+     * Returns a fetcher for an executor's backlog, which uses the whole link. Its own requests may fill that for seconds, and to
+     * repeat them would keep it full for ever. Its owner must report to {@link #connected}.
+     */
+    public static PieceFetcher forBacklog(Verifier verifier, Host host) {
+        return new PieceFetcher(verifier, host, Priority.LIVE, MISSED_TIMEOUT_MILLIS);
     }
 
     /** Open fetches go on. A seat that has changed hands is suspect only until it serves. */
