@@ -53,6 +53,9 @@ public final class NodeProcess {
             throws InterruptedException {
         DefaultLogging.enableInfoLevel();
         NodeId self = identity.self();
+        if (self.layer() == Layer.EXECUTION) {
+            SignatureWarmUp.startEagerly();
+        }
         NodeHost host;
         try {
             ProtocolVersions.require(directory.directory().epoch());

@@ -22,20 +22,38 @@ final class SignatureWarmUp {
     /** A slow round means that the compiler is still at work, and more rounds would only take its processor. */
     private static final int REST_PER_WORK = 10;
 
+    /** This is about twice the rounds that an eager warm-up needs. It bounds the waste where batches never become faster. */
+    private static final int EAGER_ROUNDS = 32;
+
+    private static final Duration EAGER_REST = Duration.ofMillis(20);
+
     private SignatureWarmUp() {}
 
-    /** Only the first call in a process does anything. */
+    /** Only the first call of this or {@link #startEagerly} in a process does anything. */
     static void start() {
+        start(0);
+    }
+
+    /**
+     * An executor has a backlog to check as soon as its ledger is loaded, and each signature that it checks alone costs several
+     * times as much. The compiler takes the busiest code first, so short rests put this ahead of all else.
+     */
+    static void startEagerly() {
+        start(EAGER_ROUNDS);
+    }
+
+    private static void start(int eagerRounds) {
         if (!STARTED.getAndSet(true)) {
             Thread.ofPlatform()
                     .name("signature-warm-up")
                     .daemon()
-                    .start(() -> SignatureWarmUpWorkload.of(Ed25519.SCHEME).ifPresent(SignatureWarmUp::warmUp));
+                    .start(() -> SignatureWarmUpWorkload.of(Ed25519.SCHEME)
+                            .ifPresent(workload -> warmUp(workload, eagerRounds)));
         }
     }
 
     /** A busy machine can only lengthen a round, and the library is judged by its best, so noise cannot fake a win. */
-    private static void warmUp(SignatureWarmUpWorkload workload) {
+    private static void warmUp(SignatureWarmUpWorkload workload, int eagerRounds) {
         long startNanos = System.nanoTime();
         long libraryNanos = Long.MAX_VALUE;
         for (int round = 1; System.nanoTime() - startNanos < TIMEOUT.toNanos(); round++) {
@@ -47,7 +65,8 @@ final class SignatureWarmUp {
                 LOG.debug("Signatures are checked in batches, after {} warm-up rounds in {} ms", round, millis);
                 return;
             }
-            LockSupport.parkNanos(Math.min(REST_PER_WORK * batchNanos, MAX_REST.toNanos()));
+            Duration maxRest = round <= eagerRounds ? EAGER_REST : MAX_REST;
+            LockSupport.parkNanos(Math.min(REST_PER_WORK * batchNanos, maxRest.toNanos()));
         }
         LOG.info("Signatures will be checked one by one: batches are not faster here");
     }
