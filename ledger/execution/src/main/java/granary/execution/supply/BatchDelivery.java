@@ -26,9 +26,7 @@ final class BatchDelivery {
     CertifiedBatch certified;
 
     long orderedMillis;
-
-    /** Whether its block was already old when the executor came to it. */
-    boolean isMissed;
+    long blockMillis;
 
     /** Whether {@link EarlyFetcher} has begun to fetch the batch, and has not got it. */
     boolean lacksPieces;

@@ -1,6 +1,5 @@
 package granary.execution.supply;
 
-import java.util.stream.Stream;
 import granary.execution.ledger.PackedTransactions;
 import granary.execution.supply.BatchChecker.Checked;
 import granary.execution.supply.BatchChecker.Misforwarded;
@@ -37,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,11 +54,11 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private final Host host;
     private final EvidenceStore evidenceStore;
     private final ExecutionQueue.Listener listener;
-
-    /** Of these, the first fetches for recent blocks, and the second for those that were missed. */
     private final PieceFetcher fetcher;
 
+    /** This fetches instead while a missed block still awaits a batch, since every answer then queues behind that block's. */
     private final PieceFetcher backlog;
+
     private final ForwardedPieces forwarded;
     private final LateForwarders lateForwarders;
     private final PrefetchBudget prefetch;
@@ -124,11 +124,10 @@ final class BatchFetcher implements EarlyFetcher.Owner {
 
     /** The caller has checked the certificate that these batches come from. */
     List<BatchDelivery> deliver(BlockHeader block, List<CertifiedBatch> batches) {
-        boolean isMissed = host.clock().wallMillis() - block.timeMillis() > MISSED_MILLIS;
-        boolean inBulk = isMissed && epoch.version() >= ProtocolVersions.THIRD;
+        boolean inBulk = isMissed(block.timeMillis()) && epoch.version() >= ProtocolVersions.THIRD;
         var missed = new ArrayList<CertifiedBatch>();
         List<BatchDelivery> deliveries = batches.stream()
-                .map(batch -> deliver(batch, isMissed, inBulk ? missed : null))
+                .map(batch -> deliver(batch, block.timeMillis(), inBulk ? missed : null))
                 .toList();
         if (!missed.isEmpty()) {
             backlog.fetchAll(missed, fetched -> fetched.forEach(this::onFetched));
@@ -184,6 +183,10 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         var _ = checker.withdraw(batch);
     }
 
+    private boolean isMissed(long blockMillis) {
+        return host.clock().wallMillis() - blockMillis > MISSED_MILLIS;
+    }
+
     private Stream<PieceFetcher> fetchers() {
         return Stream.of(fetcher, backlog).distinct();
     }
@@ -211,7 +214,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     }
 
     /** A batch of which no piece is at hand is only added to {@code missed}, if there is such a list. */
-    private BatchDelivery deliver(CertifiedBatch certified, boolean isMissed, @Nullable List<CertifiedBatch> missed) {
+    private BatchDelivery deliver(CertifiedBatch certified, long blockMillis, @Nullable List<CertifiedBatch> missed) {
         Hash batch = certified.id();
         BatchDelivery shared = awaited.get(batch);
         if (shared != null) {
@@ -220,7 +223,7 @@ final class BatchFetcher implements EarlyFetcher.Owner {
         BatchDelivery early = prefetch.claim(batch, certified.header());
         BatchDelivery delivery = early == null ? new BatchDelivery(batch) : early;
         delivery.certified = certified;
-        delivery.isMissed = isMissed;
+        delivery.blockMillis = blockMillis;
         if (delivery.transactions == null) {
             delivery.orderedMillis = host.clock().steadyMillis();
             awaited.put(batch, delivery);
@@ -254,8 +257,12 @@ final class BatchFetcher implements EarlyFetcher.Owner {
     private void fetch(BatchDelivery delivery, CertifiedBatch certified, SortedMap<NodeId, Piece> fromCheck) {
         SortedMap<NodeId, Piece> atHand = forwarded.take(delivery.batch);
         atHand.putAll(fromCheck);
-        (delivery.isMissed ? backlog : fetcher).fetch(
-                certified, atHand, pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
+        boolean hasBacklog = isMissed(awaited.values().iterator().next().blockMillis);
+        (hasBacklog ? backlog : fetcher)
+                .fetch(
+                        certified,
+                        atHand,
+                        pieces -> checker.add(new Ordered(delivery, certified.signedHeader(), pieces)));
     }
 
     private void onFetched(FetchedBatch batch) {

@@ -12,23 +12,25 @@ import granary.testbed.sim.NetworkSize;
 import granary.testbed.sim.cost.Hardware;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The load takes most of one executor's link, so it has no room to receive a batch twice (B2712). */
 class LaggingExecutorTest {
-    private static final int SECONDS = 20;
-
-    @Test
-    void aPausedExecutorCatchesUpOnABusyLinkAndNobodyIsLate() {
+    /** On the first link the executor needs the pause. On the second its own requests take seconds to be answered. */
+    @ParameterizedTest
+    @CsvSource({"40000, 240, 0, 3, 20", "4500, 32, 40, 8, 30"})
+    void aPausedExecutorCatchesUpOnABusyLinkAndNobodyIsLate(
+            int rate, int megabits, int roundTripMillis, int pausedSeconds, int seconds) {
         var first = new FaultTarget.Range(TargetRole.EXECUTION, 0, 0);
-        var run = new LoadRun(LoadPlan.of(Hardware.links(0, 10_000), 40_000, SECONDS)
+        var run = new LoadRun(LoadPlan.of(Hardware.links(roundTripMillis, 10_000), rate, seconds)
                 .withSize(NetworkSize.SMALL)
                 .withWeight(16)
                 .withFaults(List.of(
-                        new PlannedFault(0, new LinkFault.RateLimit(240), first, 60_000),
-                        new PlannedFault(0, NodeFault.PAUSE, first, 3000))));
+                        new PlannedFault(0, new LinkFault.RateLimit(megabits), first, 60_000),
+                        new PlannedFault(0, NodeFault.PAUSE, first, pausedSeconds * 1000L))));
         var lagBlocks = new AtomicLong(Long.MAX_VALUE);
-        run.at(SECONDS * 1000 - 100, () -> lagBlocks.set(heightOf(run, 1) - heightOf(run, 0)));
+        run.at(seconds * 1000L - 100, () -> lagBlocks.set(heightOf(run, 1) - heightOf(run, 0)));
 
         LoadReport report = run.run();
 
