@@ -180,6 +180,7 @@ public final class Samples {
                         -7, new TreeMap<>(Map.of(255, BATCH.pieces().get(1))), 0),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
+                new StorageMessage.DeferAcknowledgements(true),
                 new StorageMessage.PauseForwarding(),
                 new StorageMessage.Sealed(SEAL),
                 new ExecutionMessage.Voided(HEADER),

@@ -9,6 +9,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ExecutionMessage.Voided;
 import granary.protocol.message.Message;
+import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.protocol.message.StorageMessage.PauseForwarding;
 import granary.protocol.message.StorageMessage.Pieces;
 import granary.protocol.message.StorageMessage.PiecesOffered;
@@ -114,6 +115,8 @@ final class EpochIntake {
             case PiecesWanted wanted when layer == Layer.STORAGE -> disperser.onWanted(sender, wanted);
             case SignAlone request when layer == Layer.ORDERING -> loneAcknowledgements.onRequest(sender, request);
             case PauseForwarding _ when layer == Layer.EXECUTION -> receiver.pauseForwardingTo(sender);
+            case DeferAcknowledgements(boolean deferred)
+            when layer == Layer.ORDERING -> acknowledger.defer(sender, deferred);
             case Voided voided when layer == Layer.EXECUTION -> voidBatches.onReport(sender, voided.batch());
             case Pieces proof when layer == Layer.EXECUTION -> voidBatches.onProof(sender, proof);
             default -> {

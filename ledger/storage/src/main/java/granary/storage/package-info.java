@@ -10,7 +10,7 @@
  *   <li>Each node's {@code PieceReceiver} takes its piece if {@code PieceAdmission} and the {@code LaneQuotas} allow. Once a tick it
  *       syncs all that it took to the {@code PieceStore}, and sends the plain pieces on to the executors. While
  *       blocks are slow, it sends the others too.
- *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer. Forty
+ *   <li>The {@code Acknowledger} then signs once for all those pieces, and sends that to every orderer that wants it. Forty
  *       acknowledgements that name a batch certify it. The disperser only tells its clients once it is ordered.
  *       {@code LoneAcknowledgements} repeats the promise for one batch alone, to an orderer that finds the others too
  *       large for a certificate.

@@ -3,6 +3,7 @@ package granary.ordering.consensus;
 import granary.ordering.chain.Ancestry;
 import granary.ordering.chain.BlockTree;
 import granary.ordering.chain.CertificateStore;
+import granary.ordering.proposal.AcknowledgementDemand;
 import granary.ordering.proposal.AcknowledgementPool;
 import granary.ordering.proposal.BackPressure;
 import granary.ordering.proposal.BlockBuilder;
@@ -80,6 +81,7 @@ public final class Simplex {
     private final SignatureCheckQueue checks;
     private final ActiveViews activeViews;
     private final AcknowledgementPool pool;
+    private final AcknowledgementDemand demand;
     private final BackPressure pressure;
     private final HolderPace pace;
     private final ProposalSchedule schedule;
@@ -128,7 +130,8 @@ public final class Simplex {
         pool = new AcknowledgementPool(identity.verifier(), host, tree.chain());
         pressure = new BackPressure(identity.epoch(), host.clock(), tree.chain());
         pace = new HolderPace(identity.epoch());
-        schedule = new ProposalSchedule(pace, host.clock(), pool);
+        demand = new AcknowledgementDemand(identity, host, activeViews, pool);
+        schedule = new ProposalSchedule(pace, host.clock(), pool, demand);
         builder = new BlockBuilder(verifier, host, pool, pressure);
         validator = new ProposalValidator(verifier, host, tree, pressure, timer, probe, this::step);
         voteCollector = new VoteCollector(identity, host, checks, certificates, probe, this::onGathered, evidence -> {
@@ -264,6 +267,7 @@ public final class Simplex {
         Ancestry tip = tree.tip();
         voter.step(viewState, tip, activeViews.sinceLastNotarized());
         failureDetector.watch(viewState);
+        demand.watch(viewState, timer);
         relay.sendToLeaders(viewState, tip);
         announcer.step();
         askForWhatIsMissing(viewState, tip);
@@ -409,6 +413,7 @@ public final class Simplex {
             enteredView = viewState.view;
             voterActivity.enter(viewState.view, host.clock().steadyMillis());
             activeViews.prune();
+            demand.onNewView();
             voteCollector.prune();
             host.monitor().gauge("view", viewState.view);
             host.monitor().gauge("leader", viewState.leader.index());

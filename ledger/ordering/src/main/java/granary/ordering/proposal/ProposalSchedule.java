@@ -28,6 +28,7 @@ public final class ProposalSchedule {
     private final Clock clock;
     private final HolderPace pace;
     private final AcknowledgementPool pool;
+    private final AcknowledgementDemand demand;
     private long lastBlockView;
 
     /** When the last block arrived, or was due if that was earlier. A late leader thus does not delay the next one. */
@@ -52,7 +53,8 @@ public final class ProposalSchedule {
 
     private long laggingInARow;
 
-    public ProposalSchedule(HolderPace pace, Clock clock, AcknowledgementPool pool) {
+    public ProposalSchedule(HolderPace pace, Clock clock, AcknowledgementPool pool, AcknowledgementDemand demand) {
+        this.demand = demand;
         this.clock = clock;
         this.pool = pool;
         this.pace = pace;
@@ -72,6 +74,7 @@ public final class ProposalSchedule {
             lastBlockMillis = Math.min(Math.min(viewState.proposedMillis, viewState.dueMillis), clock.steadyMillis());
             lastNotarizedMillis = Math.min(viewState.expectedMillis, clock.steadyMillis());
             idleSinceMillis = clock.steadyMillis();
+            demand.onNotarized(viewState);
         }
     }
 
@@ -160,6 +163,10 @@ public final class ProposalSchedule {
             return lastNotarizedMillis;
         }
         long tickMillis = pace.voterTickMillis();
+        if (demand.isDeferred()) {
+            // The last block had batches, so an honest leader follows it within this time whether or not any wait.
+            return lastNotarizedMillis + tickMillis + tickMillis / 2;
+        }
         long descendantMillis = lastNotarizedMillis + tickMillis + earlyMillis;
         long dueMillis = tip instanceof Ancestry.Known known
                 ? Math.min(

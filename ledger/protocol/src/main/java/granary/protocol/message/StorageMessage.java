@@ -197,6 +197,12 @@ public sealed interface StorageMessage extends Message {
      */
     record PauseForwarding() implements StorageMessage {}
 
+    /**
+     * An orderer that will not lead soon asks a storage node to keep its acknowledgements back, or calls that off. It is then
+     * sent those that are still of use. Only version 3 and later have this message.
+     */
+    record DeferAcknowledgements(boolean deferred) implements StorageMessage {}
+
     /** A storage node that has expired pieces to delete asks an executor for its latest seal. */
     record SealRequest() implements StorageMessage {}
 

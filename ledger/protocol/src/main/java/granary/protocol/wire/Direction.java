@@ -59,7 +59,7 @@ public record Direction(End from, End to) {
             case STRIPE_PIECES -> is(End.HOLDER, End.HOLDER) || is(End.HOLDER, End.EXECUTOR);
             case PIECES_WANTED -> from == End.HOLDER;
             case ACKNOWLEDGED -> is(End.HOLDER, End.ORDERER);
-            case SIGN_ALONE -> is(End.ORDERER, End.HOLDER);
+            case SIGN_ALONE, DEFER_ACKNOWLEDGEMENTS -> is(End.ORDERER, End.HOLDER);
             case FORWARDED -> is(End.HOLDER, End.EXECUTOR);
             case PIECES -> (from == End.HOLDER && to != End.ORDERER) || is(End.EXECUTOR, End.HOLDER);
             case SEALED, PAUSE_FORWARDING -> is(End.EXECUTOR, End.HOLDER);

@@ -60,6 +60,7 @@ final class StorageWire {
                                         layout -> layout.u8(placed.getKey()).put(placed.getValue())))
                                 .toList()));
             case StorageMessage.PauseForwarding() -> out.setPauseForwarding(true);
+            case StorageMessage.DeferAcknowledgements(var deferred) -> out.setDeferAcknowledgements(deferred);
             case LaneSuspended() -> out.setLaneSuspended(Storage.LaneSuspended.getDefaultInstance());
             case LaneShared(var processes) ->
                 out.setLaneShared(Storage.LaneShared.newBuilder().setProcesses(processes));
@@ -92,6 +93,7 @@ final class StorageWire {
             case STRIPE_REQUEST -> decodeStripeRequest(in.getStripeRequest());
             case STRIPE_PIECES -> decodeStripe(in.getStripePieces());
             case PAUSE_FORWARDING -> new StorageMessage.PauseForwarding();
+            case DEFER_ACKNOWLEDGEMENTS -> new StorageMessage.DeferAcknowledgements(in.getDeferAcknowledgements());
             case LANE_SUSPENDED -> new LaneSuspended();
             case LANE_SHARED -> new LaneShared(in.getLaneShared().getProcesses());
             case SEAL_REQUEST -> new SealRequest();

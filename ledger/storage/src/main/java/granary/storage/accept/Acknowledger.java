@@ -18,16 +18,21 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
  * Signs acknowledgements for pieces that are on disk, and resends them to the orderers until their batches are ordered
- * or have expired.
+ * or have expired. An orderer may have them deferred, and then never gets those whose batches are ordered meanwhile.
  */
 public final class Acknowledger {
+    /** A deferral lapses after this long, in case the message that called it off was lost. An orderer normally leads sooner. */
+    private static final long MAX_DEFERRAL_MILLIS = 10_000;
+
     /** An acknowledgement with batches that the chain has not yet ordered or passed, as far as this node knows. */
     private record Outstanding(Acknowledgement signed, List<BatchKey> keys, long sentMillis) {}
 
@@ -44,6 +49,10 @@ public final class Acknowledger {
     /** The acknowledgements that may need resending, with the least recently sent first. */
     private final Deque<Outstanding> outstanding = new ArrayDeque<>();
 
+    /** The orderers that have had their acknowledgements deferred, and since when by the steady clock, oldest first. */
+    private final SequencedMap<NodeId, Long> deferredSinceMillis = new LinkedHashMap<>();
+
+    private boolean toldHalfPace;
     private boolean ticking;
     private long settledMillis = Long.MIN_VALUE / 2;
     private long resentMillis = Long.MIN_VALUE / 2;
@@ -70,8 +79,33 @@ public final class Acknowledger {
 
     /** An orderer that has just connected may have missed or forgotten any outstanding acknowledgement. */
     public void onConnected(NodeId orderer) {
+        deferredSinceMillis.remove(orderer);
         outstanding.removeIf(this::isSettled);
         outstanding.forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
+    }
+
+    public void defer(NodeId orderer, boolean deferred) {
+        if (deferred) {
+            deferredSinceMillis.putIfAbsent(orderer, host.clock().steadyMillis());
+            return;
+        }
+        Long sinceMillis = deferredSinceMillis.remove(orderer);
+        if (sinceMillis != null) {
+            outstanding.reversed().stream()
+                    .takeWhile(sent -> sent.sentMillis() >= sinceMillis)
+                    .filter(sent -> !isSettled(sent))
+                    .toList()
+                    .reversed()
+                    .forEach(sent -> host.network().send(orderer, messageOf(sent.signed())));
+        }
+    }
+
+    private void endLapsedDeferrals() {
+        long lapsedMillis = host.clock().steadyMillis() - MAX_DEFERRAL_MILLIS;
+        while (!deferredSinceMillis.isEmpty()
+                && deferredSinceMillis.firstEntry().getValue() <= lapsedMillis) {
+            defer(deferredSinceMillis.firstEntry().getKey(), false);
+        }
     }
 
     private void signIfAllowed() {
@@ -81,6 +115,7 @@ public final class Acknowledger {
             unsigned.sort(Comparator.comparingLong(
                             (SignedHeader signed) -> signed.header().cutMillis())
                     .thenComparing(signed -> signed.header().root()));
+            endLapsedDeferrals();
             while (!unsigned.isEmpty()) {
                 sign(takeOneOfEachLane());
             }
@@ -115,7 +150,7 @@ public final class Acknowledger {
                 .map(batch -> new BatchKey(batch.getValue().header().expiryMillis(), batch.getKey()))
                 .toList();
         host.monitor().count("acknowledgements_signed", 1);
-        send(acknowledgement, keys);
+        send(listeners(), acknowledgement, keys);
         keys.forEach(key -> loneAcknowledgements.onAcknowledged(key, Objects.requireNonNull(batches.get(key.batch()))));
     }
 
@@ -123,8 +158,19 @@ public final class Acknowledger {
         return new Acknowledged(signed, host.workers().isCrowded());
     }
 
-    private void send(Acknowledgement signed, List<BatchKey> keys) {
-        host.network().sendToAll(orderers, messageOf(signed));
+    /** Every voter times the leader by the holders' pace, so all hear of a change in that. */
+    private List<NodeId> listeners() {
+        return host.workers().isCrowded() == toldHalfPace
+                ? orderers.stream()
+                        .filter(orderer -> !deferredSinceMillis.containsKey(orderer))
+                        .toList()
+                : orderers;
+    }
+
+    private void send(List<NodeId> to, Acknowledgement signed, List<BatchKey> keys) {
+        Acknowledged message = messageOf(signed);
+        toldHalfPace = to.size() == orderers.size() ? message.atHalfPace() : toldHalfPace;
+        host.network().sendToAll(to, message);
         outstanding.add(new Outstanding(signed, keys, host.clock().steadyMillis()));
     }
 
@@ -159,7 +205,7 @@ public final class Acknowledger {
             resentMillis = nowMillis;
             Outstanding overdue = outstanding.remove();
             host.monitor().count("acknowledgements_resent", 1);
-            send(overdue.signed(), overdue.keys());
+            send(orderers, overdue.signed(), overdue.keys());
         }
     }
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.protocol.certificate.SignedHeader;
 import granary.protocol.codec.Bytes;
+import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Timing;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.StorageMessage;
 import granary.protocol.message.StorageMessage.Acknowledged;
+import granary.protocol.message.StorageMessage.DeferAcknowledgements;
 import granary.protocol.message.StorageMessage.Forwarded;
 import granary.protocol.message.StorageMessage.PiecesWanted;
 import granary.protocol.message.StorageMessage.Store;
@@ -226,6 +228,29 @@ class DispersalTest {
         assertThat(layer.chain.orderers().getFirst().received(Acknowledged.class))
                 .as("reminders end once it is ordered")
                 .hasSize(4);
+    }
+
+    @Test
+    void anOrdererGetsDeferredAcknowledgementsOnceAndOnlyIfTheyAreStillOfUse() {
+        var layer = new StorageLayer(StorageLayer.SMALL);
+        ScriptedMachine orderer = layer.chain.orderers().getLast();
+        List<NodeId> holders = layer.world.genesis().storage().nodes();
+        orderer.sendToAll(holders, new DeferAcknowledgements(true));
+        layer.order(0);
+        layer.settle(layer.honest());
+        layer.chain.setTakingCertificates(false);
+        Certified waiting = layer.certify(1);
+        layer.world.runFor(100);
+        assertThat(orderer.received(Acknowledged.class)).isEmpty();
+
+        for (boolean deferred : List.of(false, true, false)) {
+            orderer.sendToAll(holders, new DeferAcknowledgements(deferred));
+            layer.world.runFor(20);
+        }
+
+        assertThat(orderer.received(Acknowledged.class))
+                .hasSize(4)
+                .allMatch(message -> message.acknowledgement().ids().equals(List.of(waiting.batch())));
     }
 
     @Test

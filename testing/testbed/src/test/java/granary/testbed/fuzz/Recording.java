@@ -151,6 +151,7 @@ final class Recording implements Observer {
                         0),
                 new StorageMessage.Repairing(),
                 new StorageMessage.SealRequest(),
+                new StorageMessage.DeferAcknowledgements(true),
                 new StorageMessage.PauseForwarding(),
                 new StorageMessage.Sealed(outcomes.seal()),
                 new OrderingMessage.EchoRequest(1),
