@@ -55,7 +55,7 @@ final class CodingMatrix {
         int pieceWords = Math.ceilDiv(pieceBytes, Long.BYTES);
         int words = Math.ceilDiv(pieceWords, Math.ceilDiv(pieceWords, MAX_SLICE_WORDS));
         long[][][] kept = spareSums.getAndSet(null);
-        long[][][] sums = kept == null ? emptySums() : kept;
+        long[][][] sums = kept == null || kept[0][0].length < words ? emptySums(words) : kept;
         long[] slice = new long[words];
         for (int offset = 0; offset < pieceBytes; offset += words * Long.BYTES) {
             sumAllSubsets(inputs, offset, sums, words);
@@ -68,11 +68,12 @@ final class CodingMatrix {
         return outputs;
     }
 
-    private long[][][] emptySums() {
+    /** A matrix that decodes is used once, so a thin batch must not pay for the sums of a large one. */
+    private long[][][] emptySums(int words) {
         long[][][] sums = new long[groupCount][][];
         for (int group = 0; group < groupCount; group++) {
             int members = Math.clamp(inputCount - group * (long) INPUTS_PER_GROUP, 0, INPUTS_PER_GROUP);
-            sums[group] = new long[1 << members][MAX_SLICE_WORDS];
+            sums[group] = new long[1 << members][words];
         }
         return sums;
     }

@@ -29,6 +29,9 @@ final class BulkFetch implements Request {
     /** After so many timeouts a fetch of many batches gives up those that are left. Every storage node has been asked by then. */
     private static final int MAX_TIMEOUTS = 4;
 
+    /** The shortest wait for the pieces of many batches before more storage nodes are asked. A hedge triples their bytes. */
+    private static final long MIN_TIMEOUT_MILLIS = 200;
+
     private final Host host;
     private final int holders;
     private final List<WantedBatch> batches;
@@ -93,6 +96,11 @@ final class BulkFetch implements Request {
     @Override
     public long bytes() {
         return batches.stream().mapToLong(batch -> batch.header().length()).sum();
+    }
+
+    @Override
+    public long leastTimeoutMillis() {
+        return MIN_TIMEOUT_MILLIS;
     }
 
     @Override

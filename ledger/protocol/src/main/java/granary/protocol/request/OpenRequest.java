@@ -158,7 +158,7 @@ public final class OpenRequest {
         toAsk = request.width(0);
         probeOneSuspect();
         askMore();
-        awaitAnswers(nowMillis(), policy.leastTimeoutMillis());
+        awaitAnswers(nowMillis(), leastTimeoutMillis());
     }
 
     /** What was asked in the ended epoch may never be delivered, so other peers are asked too, or the same again. */
@@ -270,9 +270,12 @@ public final class OpenRequest {
         if (!closed) {
             hedge();
             awaitAnswers(
-                    nowMillis(),
-                    Math.max(policy.leastTimeoutMillis(), Math.min(2 * timeoutMillis, policy.retryMillis())));
+                    nowMillis(), Math.max(leastTimeoutMillis(), Math.min(2 * timeoutMillis, policy.retryMillis())));
         }
+    }
+
+    private long leastTimeoutMillis() {
+        return Math.max(policy.leastTimeoutMillis(), request.leastTimeoutMillis());
     }
 
     private void hedge() {

@@ -30,6 +30,11 @@ public interface Request {
     /** About how many bytes the answers will have in all. */
     long bytes();
 
+    /** The shortest wait before more peers are asked, if that is longer than the policy's. */
+    default long leastTimeoutMillis() {
+        return 0;
+    }
+
     void sendTo(List<Peer> peers);
 
     /** A timeout has passed, and more peers are about to be asked unless the request is cancelled now. */

@@ -6,6 +6,7 @@ import granary.protocol.genesis.Peer;
 import granary.protocol.limit.PeerRate;
 import granary.protocol.message.StorageMessage.PieceRequest;
 import granary.protocol.message.StorageMessage.Pieces;
+import granary.protocol.message.StorageMessage.PiecesAnswer;
 import granary.protocol.message.StorageMessage.PiecesQuery;
 import granary.protocol.message.StorageMessage.StripePieces;
 import granary.protocol.message.StorageMessage.StripeRequest;
@@ -32,7 +33,6 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * Serves pieces to executors, repairing nodes and members, whatever state this node is in. A piece carries its own
@@ -49,6 +49,8 @@ public final class PieceServer {
     private static final int REQUEST_COST_BYTES = 1024;
     /** The requests for many pieces that one reader may have waiting for the disk. */
     private static final int MAX_STRIPES_WAITING_EACH = 32;
+    /** The requests for many pieces that one task answers. Each may name only a few. */
+    private static final int STRIPES_PER_TASK = 4;
     /** Each piece in such a request costs this much beyond its bytes. */
     private static final int STRIPE_PIECE_COST_BYTES = 512;
 
@@ -91,9 +93,12 @@ public final class PieceServer {
                 responder(priority, rate, syncsAreWaiting),
                 new Responder<>(
                         host,
-                        new Responder.Limits(priority, rate, MAX_STRIPES_WAITING_EACH, 1),
+                        new Responder.Limits(priority, rate, MAX_STRIPES_WAITING_EACH, STRIPES_PER_TASK),
                         syncsAreWaiting,
-                        new StripeReads()));
+                        new Reads<>(
+                                this::readStripe,
+                                (request, millis) ->
+                                        new StripePieces(request.request(), Collections.emptySortedMap(), millis))));
         var executorsRate = new PieceReadRates(host.clock(), scale * 16_000_000, scale * 64_000_000);
         executors = readers.apply(Priority.LIVE, executorsRate);
         replayers = readers.apply(Priority.CATCHING_UP, executorsRate);
@@ -132,7 +137,7 @@ public final class PieceServer {
                 host,
                 new Responder.Limits(priority, rate, MAX_WAITING_EACH, READS_PER_TASK),
                 syncsAreWaiting,
-                new Reads());
+                new Reads<>(this::readOne, (key, millis) -> new Pieces(key.batch(), List.of(), millis)));
     }
 
     private void serve(Responder<BatchKey> responder, Peer reader, BatchKey key) {
@@ -144,25 +149,17 @@ public final class PieceServer {
         }
     }
 
-    /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
-    private List<Reply> readSome(List<Asked<BatchKey>> requests, PackReader packed) {
-        var replies = new ArrayList<Reply>();
-        for (long bytes = 0;
-                replies.size() < requests.size() && bytes < BYTES_PER_TASK;
-                bytes += replies.getLast().costBytes()) {
-            BatchKey key = requests.get(replies.size()).request();
-            long costBefore = packed.costBytes();
-            Reply reply = reply(key, read(key, packed));
-            replies.add(new Reply(reply.parts(), reply.costBytes() + packed.costBytes() - costBefore));
-        }
-        return replies;
+    /** Runs as a task. */
+    private Reply readOne(BatchKey key, PackReader packed) {
+        return reply(key, read(key, packed));
     }
 
     /** Runs as a task. It leaves out the pieces that lie beyond what one task may read. */
     private Reply readStripe(StripeRequest request, PackReader packed) {
         var own = new TreeMap<Integer, Piece>();
+        long mostBytes = packed.costBytes() + BYTES_PER_TASK;
         long bytes = REQUEST_COST_BYTES;
-        for (int place = 0; place < request.batches().size() && bytes + packed.costBytes() < BYTES_PER_TASK; place++) {
+        for (int place = 0; place < request.batches().size() && bytes + packed.costBytes() < mostBytes; place++) {
             PieceRequest wanted = request.batches().get(place);
             bytes += STRIPE_PIECE_COST_BYTES;
             for (Piece piece : read(new BatchKey(wanted.expiryMillis(), wanted.batch()), packed)) {
@@ -176,21 +173,7 @@ public final class PieceServer {
             packed.unprovenAt(request.unproven(), request.batches().getFirst().batch())
                     .ifPresent(piece -> own.put(0, piece));
         }
-        return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes + packed.costBytes());
-    }
-
-    private void inBackground(Function<PackReader, List<Reply>> task, Consumer<List<Reply>> done) {
-        host.workers()
-                .runInBackground(
-                        () -> {
-                            try (PackReader packed = packs.reader()) {
-                                return Map.entry(task.apply(packed), packed.findings());
-                            }
-                        },
-                        result -> {
-                            catalogue.report(result.getValue());
-                            done.accept(result.getKey());
-                        });
+        return new Reply(List.of(new StripePieces(request.request(), own, 0)), bytes);
     }
 
     /** The database comes first, since a piece leaves it only once it is in a pack. */
@@ -211,29 +194,48 @@ public final class PieceServer {
                                 .sum());
     }
 
-    private final class StripeReads implements Responder.Source<StripeRequest> {
-        @Override
-        public void answer(List<Asked<StripeRequest>> requests, Consumer<List<Reply>> done) {
-            inBackground(packed -> List.of(readStripe(requests.getFirst().request(), packed)), done);
+    /** Answers one kind of request from the disk. What the packs' reader spends on a request is added to its reply's cost. */
+    private final class Reads<R> implements Responder.Source<R> {
+        private final BiFunction<R, PackReader, Reply> read;
+        private final BiFunction<R, Integer, PiecesAnswer> refusal;
+
+        Reads(BiFunction<R, PackReader, Reply> read, BiFunction<R, Integer, PiecesAnswer> refusal) {
+            this.read = read;
+            this.refusal = refusal;
         }
 
         @Override
-        public StripePieces busy(StripeRequest request, int waitMillis) {
+        public void answer(List<Asked<R>> requests, Consumer<List<Reply>> done) {
+            host.workers()
+                    .runInBackground(
+                            () -> {
+                                try (PackReader packed = packs.reader()) {
+                                    return Map.entry(readSome(requests, packed), packed.findings());
+                                }
+                            },
+                            result -> {
+                                catalogue.report(result.getValue());
+                                done.accept(result.getKey());
+                            });
+        }
+
+        @Override
+        public PiecesAnswer busy(R request, int waitMillis) {
             host.monitor().count("reads_refused", 1);
-            return new StripePieces(request.request(), Collections.emptySortedMap(), waitMillis);
-        }
-    }
-
-    private final class Reads implements Responder.Source<BatchKey> {
-        @Override
-        public void answer(List<Asked<BatchKey>> requests, Consumer<List<Reply>> done) {
-            inBackground(packed -> readSome(requests, packed), done);
+            return refusal.apply(request, waitMillis);
         }
 
-        @Override
-        public Pieces busy(BatchKey key, int waitMillis) {
-            host.monitor().count("reads_refused", 1);
-            return new Pieces(key.batch(), List.of(), waitMillis);
+        /** Runs as a task. It may stop early, because the proof of a wrongly coded batch is as large as the batch. */
+        private List<Reply> readSome(List<Asked<R>> requests, PackReader packed) {
+            var replies = new ArrayList<Reply>();
+            for (long bytes = 0;
+                    replies.size() < requests.size() && bytes < BYTES_PER_TASK;
+                    bytes += replies.getLast().costBytes()) {
+                long costBefore = packed.costBytes();
+                Reply reply = read.apply(requests.get(replies.size()).request(), packed);
+                replies.add(new Reply(reply.parts(), reply.costBytes() + packed.costBytes() - costBefore));
+            }
+            return replies;
         }
     }
 }

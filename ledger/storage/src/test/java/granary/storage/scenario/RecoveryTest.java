@@ -33,7 +33,8 @@ class RecoveryTest {
         layer.world.runFor(2 * layer.lifetimeMillis());
         layer.honest().forEach(SimNode::start);
         // A node that had yet to sync a piece never signed for it, and fills that gap only before it is ready.
-        layer.await(() -> layer.honest().stream().allMatch(node -> node.status().state() == NodeStatus.State.REFILLING));
+        layer.await(
+                () -> layer.honest().stream().allMatch(node -> node.status().state() == NodeStatus.State.REFILLING));
 
         assertThat(List.of(ordered, certified, layer.order(2)))
                 .allMatch(batch -> layer.read(batch).holds());
@@ -41,8 +42,8 @@ class RecoveryTest {
         layer.world.allowWaitsOf(layer.lifetimeMillis() + 7000);
         layer.awaitReady(layer.honest());
         assertThat(layer.honest())
-                .allMatch(node -> layer.servesOwnPiece(node, ordered.header())
-                        && layer.servesOwnPiece(node, certified.header()));
+                .allMatch(node ->
+                        layer.servesOwnPiece(node, ordered.header()) && layer.servesOwnPiece(node, certified.header()));
     }
 
     @Test
