@@ -20,14 +20,17 @@ import granary.protocol.request.RequestPolicy;
 import granary.protocol.request.Requester;
 import granary.protocol.verify.Fault;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Fetches state sync chunks from other executors, joins their parts, and checks them in the background. The
@@ -260,9 +263,16 @@ final class ChunkFetcher {
             this.check = check;
         }
 
+        /** A peer that has yet to begin another answer comes last. A hedge that it kept waiting too would bring copies from several. */
         @Override
         public List<NodeId> candidates() {
-            return Request.inTurn(peers, turn);
+            Set<Peer> unheard = sent.values().stream()
+                    .filter(request -> request.parts.isEmpty())
+                    .map(Sent::peer)
+                    .collect(Collectors.toSet());
+            return Request.inTurn(peers, turn).stream()
+                    .sorted(Comparator.comparing(unheard::contains))
+                    .toList();
         }
 
         /** With one peer at a time, a chunk whose requests were all lost would wait a timeout for each silent peer. */
