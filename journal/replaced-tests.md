@@ -1462,6 +1462,12 @@ It now waits for that too, with the same limit. With a pause of 50 to 800 ms bef
 To find more such races, tests were run with a preloaded library that stops each of a JVM's threads at random, for 10 to 500 ms. That test's old form then failed 23 times in 30.
 The unit tests that run in real time had 13 such rounds. The ITs had two, except `BenchIT` and `CampaignIT`, which had none, and four that had one. Only the two races below showed.
 
+## The promise of `corrected`
+
+[B2217](bugs/B2217-a-held-try-pays-after-corrected.md) withdrew the promise that no earlier try pays after a mistake. Four tests of it in `UnpaidAnswersIT` and one in `ReplicasIT` went with it, and a held try is now tested against a cancellation.
+`aMistakeAtOneGatewayNeverHidesAPaymentThroughAnother` keeps its fault and its load. It now demands `look-up` during the halt, and then that exactly the keys which cannot be cancelled have paid, and say so at the gateway that lacks the signer.
+In the nemesis, `mistake-is-corrected` asked that a bad bulk's last answer be `corrected`. `mistake-sends-nothing` asks that every answer which calls it a mistake has `"sent": false`, under faults too, and the feeds must still show none of it.
+
 ## Requests that must be sent within a short wait
 
 Under those stalls `InterbankIT` failed once: `openWithoutPaying` expected 202 from a request with `wait=2`, and got 503. By reading, that is `unanswered`, the right answer if nothing was sent in the time.
@@ -1473,3 +1479,8 @@ A second reader found the old form wrong, and the new one as strict about money.
 Under the stalls `LinksTest.nodesLinkAndLinkAgainAfterARestart` failed once. Its log shows both ends dialling at once. One link then gives way, by design, and the test's only message went with it.
 The test now sends again each time that it is told of a new link, as machines do, and at no other time.
 A second reader found that as strict about what is promised, though a few needless changes of link would now pass.
+
+## Saving before the old chain is fetched
+
+`BlockLogTest` demanded that executors which begin at a checkpoint of 0.2.0 save while they fetch the older chain. [B2501](bugs/B2501-no-recovery-without-the-chain.md)'s second fix reverses that rule.
+The test now demands that they save nothing until they have the chain, and then save the same transfer. `RecoveryWithoutTheChainTest` went with the code that it tested.

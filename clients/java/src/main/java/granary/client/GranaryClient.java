@@ -44,6 +44,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -77,6 +78,7 @@ public final class GranaryClient implements AutoCloseable {
     /** What the machine thought of the wall clock when a call last failed, or at any read since. */
     private final AtomicReference<@Nullable String> clockDoubt;
 
+    private final List<Consumer<Transaction>> submissionListeners;
     private final boolean readsPresent;
 
     private GranaryClient(HostedClient<ClientMachine> hosted, AtomicReference<Verifier> newest, ShownFloor floor) {
@@ -87,6 +89,7 @@ public final class GranaryClient implements AutoCloseable {
         endings = ConcurrentHashMap.newKeySet();
         log = new ThrottledLog(LoggerFactory.getLogger(GranaryClient.class));
         clockDoubt = new AtomicReference<>();
+        submissionListeners = new CopyOnWriteArrayList<>();
         readsPresent = true;
     }
 
@@ -98,28 +101,20 @@ public final class GranaryClient implements AutoCloseable {
         endings = viewed.endings;
         log = viewed.log;
         clockDoubt = viewed.clockDoubt;
+        submissionListeners = viewed.submissionListeners;
         readsPresent = false;
     }
 
     /**
      * Makes a client that keeps links to all storage nodes and executors, without waiting for them. Many clients may
-     * share one runtime.
+     * share one runtime. Take the source from {@link DirectorySource#besideGenesis}, which stores the handovers, so that
+     * retired keys cannot fool the client after a restart.
      */
-    public static GranaryClient connect(ClientRuntime runtime, Verifier verifier, int member, Signer clientKey) {
-        return connect(runtime, verifier, member, clientKey, node -> node.layer() != Layer.ORDERING);
-    }
-
-    /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. Unless it dials as many executors as saving needs, it can read only {@link #atFloor}. */
-    public static GranaryClient connect(
-            ClientRuntime runtime, Verifier verifier, int member, Signer clientKey, Predicate<NodeId> dialed) {
-        return connect(runtime, DirectorySource.of(Directory.of(verifier)), member, clientKey, dialed);
-    }
-
-    /** Makes a client that starts from what an earlier one has learnt, so that it finds the nodes after all the founders have gone. */
     public static GranaryClient connect(ClientRuntime runtime, DirectorySource source, int member, Signer clientKey) {
         return connect(runtime, source, member, clientKey, node -> node.layer() != Layer.ORDERING);
     }
 
+    /** Makes a client that dials only some nodes. Its answers are just as safe, but it tolerates fewer failures. Unless it dials as many executors as saving needs, it can read only {@link #atFloor}. */
     public static GranaryClient connect(
             ClientRuntime runtime, DirectorySource source, int member, Signer clientKey, Predicate<NodeId> dialed) {
         Verifier verifier = source.directory().verifier();
@@ -167,11 +162,17 @@ public final class GranaryClient implements AutoCloseable {
      * mostly on the client's own thread, so it must neither block nor throw.
      */
     public void submit(Transaction transaction, Duration timeout, Consumer<Answer> listener) {
+        submissionListeners.forEach(each -> each.accept(transaction));
         answered(
                 transaction.key(),
                 timeout,
                 listener,
                 (machine, millis, answer) -> machine.submit(transaction, millis, answer));
+    }
+
+    /** Shows this listener each transaction before it is submitted. */
+    public void beforeSubmitting(Consumer<Transaction> listener) {
+        submissionListeners.add(listener);
     }
 
     /**
