@@ -1480,6 +1480,24 @@ Under the stalls `LinksTest.nodesLinkAndLinkAgainAfterARestart` failed once. Its
 The test now sends again each time that it is told of a new link, as machines do, and at no other time.
 A second reader found that as strict about what is promised, though a few needless changes of link would now pass.
 
+## Pieces that come in bulk
+
+Repair and catching up now [ask for many batches at once](bulk-fetching.md). A test that dropped, held or delayed `Pieces` would have let the answers in bulk through, so each now names `PiecesAnswer`, which covers both.
+Rules about one batch use `SimMessage.asksForPiece`, and scripted holders answer both kinds. `ClosedHistoryTest.withholdBatchesOf` drops the requests where it dropped the answers.
+The withholding liar refuses both kinds. No limit, load or seed has changed.
+
+## Ready and verified
+
+Tests that damaged a stopped node, and demanded that it not be `ready` before the repair, now demand that it not be [`verified`](ready-and-verified.md). They are the five named `...BeforeItSaysThatItIsVerified`,
+`ChainFilesTest.anOrdererWhoseFileWentWhileItWasStoppedIsNotVerifiedUntilItHasItAgain`, `CheckpointFilesTest.silentPeersDoNotShowThatADamagedOneCannotBeRepaired` and
+`ClosedHistoryTest.damageToAClosedRowThatIsNeverFiledDoesNotKeepAnExecutorRefilling`. Every fixture's `awaitReady` waits for `verified`, which is what it waited for before. No limit has changed.
+
+## A gap after a power cut
+
+Storage's `RecoveryTest.theWholeLayerComesBackFromAPowerCut` failed when a new genesis shifted its random numbers. It demanded that no holder lack any piece 2 s after the power came back.
+That held only if all twelve had synced the last piece before the cut, though the test waits for eight. A holder that had not never signed for it, and such a gap waits 4 to 9 s by design.
+The test now demands within the same 2 s that every holder works again. It still demands no loss, and readiness within the same limit, and now also that every holder serves its piece of both batches.
+
 ## Saving before the old chain is fetched
 
 `BlockLogTest` demanded that executors which begin at a checkpoint of 0.2.0 save while they fetch the older chain. [B2501](bugs/B2501-no-recovery-without-the-chain.md)'s second fix reverses that rule.

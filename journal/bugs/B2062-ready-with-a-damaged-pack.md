@@ -19,4 +19,4 @@ At first those read only the files that had changed, 512 MiB of the others, and 
 
 ## Tests
 
-`PacksTest.aHolderReadsItsFilesBeforeItSaysThatItIsReady` and `ClosedHistoryTest`'s `anExecutorReadsItsFilesBeforeItSaysThatItIsReady` and `anExecutorReadsItsDatabaseBeforeItSaysThatItIsReady`.
+`PacksTest.aHolderReadsItsFilesBeforeItSaysThatItIsVerified` and `ClosedHistoryTest`'s `anExecutorReadsItsFilesBeforeItSaysThatItIsVerified` and `anExecutorReadsItsDatabaseBeforeItSaysThatItIsVerified`.

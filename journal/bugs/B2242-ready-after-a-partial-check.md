@@ -24,8 +24,8 @@ It signs and serves meanwhile, but `status` counts it against its layer's margin
 
 ## Tests
 
-`FileScrubberTest.everyStartReadsEveryByte`, `PacksTest.aHolderReadsAllOfALargeDatabaseBeforeItSaysThatItIsReady` and
-`ClosedHistoryTest.anExecutorReadsItsUnconvertedHistoryBeforeItSaysThatItIsReady` all failed before.
+`FileScrubberTest.everyStartReadsEveryByte`, `PacksTest.aHolderReadsAllOfALargeDatabaseBeforeItSaysThatItIsVerified` and
+`ClosedHistoryTest.anExecutorReadsItsUnconvertedHistoryBeforeItSaysThatItIsVerified` all failed before.
 
 The first replaces `aNodeThatRestartsOftenStillReachesWhatNoStartReads`, with the same files and damage, and allows one start where that allowed seven.
 Two tests of the scrubber's pace are now one, with the same numbers. Its 11 TB of files come after the start, which would otherwise read them.

@@ -596,7 +596,9 @@ Each file says how its bug showed, what caused it, how it was fixed, what that c
 | [B2648](B2648-an-unsupported-curve-was-called-a-wrong-key.md) | A TLS key on an unsupported curve was called another certificate's | fixed |
 | [B2703](B2703-a-bulk-with-an-unknown-payee-was-paid.md) | A bulk with a payee that does not exist paid its other rows | fixed |
 | [B2711](B2711-a-mistyped-option-may-have-paid.md) | `pay` with a mistyped option said that it may have paid | fixed |
+| [B2713](B2713-a-newcomer-counted-itself.md) | A restarted newcomer to ordering was ready below the tip | fixed |
 | [B2730](B2730-a-chicago-evening-was-booked-next-day.md) | A `camt.053` booked a Chicago evening on the next day | fixed |
+| [B2745](B2745-hedges-went-to-silent-peers.md) | A snapshot's hedges went from one silent peer to the next, and then filled the link | fixed |
 
 ## What the fixes cost together
 

@@ -217,9 +217,9 @@ class CheckpointFilesTest {
 
         node.restart();
 
-        assertThat(aged.world.reaches(node::isReady, 40_000)).isFalse();
+        assertThat(aged.world.reaches(node::isVerified, 40_000)).isFalse();
         silence.lift();
-        aged.world.runUntil(node::isReady);
+        aged.world.runUntil(node::isVerified);
         assertThat(contents(node, name)).isEqualTo(contents(layer.executor(1), name));
     }
 

@@ -401,14 +401,14 @@ class ClosedHistoryTest {
     /** B2062. */
     @ParameterizedTest
     @ValueSource(strings = {"chain", "results"})
-    void anExecutorReadsItsFilesBeforeItSaysThatItIsReady(String kind) {
+    void anExecutorReadsItsFilesBeforeItSaysThatItIsVerified(String kind) {
         var aged = new AgedLayer(1, 3);
         aged.world.runFor(60_000);
         aged.node.crash();
         aged.node.disk().files().rot(new Name(kind, 100), 0);
 
         aged.node.start();
-        aged.world.runUntil(aged.node::isReady);
+        aged.world.runUntil(aged.node::isVerified);
 
         assertThat(aged.node.disk().files().hasRot()).isFalse();
     }
@@ -440,7 +440,7 @@ class ClosedHistoryTest {
 
     /** B2062. */
     @Test
-    void anExecutorReadsItsDatabaseBeforeItSaysThatItIsReady() {
+    void anExecutorReadsItsDatabaseBeforeItSaysThatItIsVerified() {
         var aged = new AgedLayer(Volumes.STANDARD.blocks(), 3);
         aged.layer.setLoad(0);
         aged.world.runFor(30_000);
@@ -449,7 +449,7 @@ class ClosedHistoryTest {
         aged.world.allowWaitsOf(200_000);
 
         aged.node.start();
-        aged.world.runUntil(aged.node::isReady);
+        aged.world.runUntil(aged.node::isVerified);
 
         assertThat(aged.node.disk().hasRot()).isFalse();
     }
@@ -492,7 +492,7 @@ class ClosedHistoryTest {
 
     /** B2242. Without room for files, closed history stays in the database, as it does after the upgrade from 0.2.0. */
     @Test
-    void anExecutorReadsItsUnconvertedHistoryBeforeItSaysThatItIsReady() {
+    void anExecutorReadsItsUnconvertedHistoryBeforeItSaysThatItIsVerified() {
         var aged = new AgedLayer(VOLUME_BLOCKS, 3);
         aged.node.disk().files().setRoom(0);
         aged.world.runFor(30_000);
@@ -501,7 +501,7 @@ class ClosedHistoryTest {
 
         aged.node.start();
 
-        assertThat(aged.world.reaches(aged.node::isReady, 5000)).isFalse();
+        assertThat(aged.world.reaches(aged.node::isVerified, 5000)).isFalse();
         aged.node.disk().files().setRoom(Long.MAX_VALUE);
         aged.assertHoldsEverything(aged.node);
         assertThat(aged.node.monitor().metric("disk_losses")).isZero();
@@ -538,10 +538,10 @@ class ClosedHistoryTest {
             aged.node.restart();
         } else {
             aged.layer.inquirer(2).watch(aged.node, provenByThePeak);
-            aged.world.runUntil(() -> !aged.node.isReady());
+            aged.world.runUntil(() -> !aged.node.isVerified());
         }
 
-        assertThat(aged.world.reaches(aged.node::isReady, 200_000)).isTrue();
+        assertThat(aged.world.reaches(aged.node::isVerified, 200_000)).isTrue();
         assertThat(aged.node.disk().hasRot()).isFalse();
         aged.assertHoldsEverything(aged.node);
     }

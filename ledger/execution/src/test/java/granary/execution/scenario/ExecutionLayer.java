@@ -203,7 +203,7 @@ final class ExecutionLayer implements Observer {
         long height = chain.tip().height();
         world.runUntil(() -> executors().stream()
                 .filter(node -> node.isUp() && node.isHonest())
-                .allMatch(node -> node.isReady() && node.height() >= height));
+                .allMatch(node -> node.isVerified() && node.height() >= height));
     }
 
     void awaitState(SimNode node, NodeStatus.State state) {

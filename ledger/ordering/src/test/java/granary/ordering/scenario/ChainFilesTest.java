@@ -57,13 +57,13 @@ class ChainFilesTest {
 
     /** B1120. */
     @Test
-    void anOrdererWhoseFileWentWhileItWasStoppedIsNotReadyUntilItHasItAgain() {
+    void anOrdererWhoseFileWentWhileItWasStoppedIsNotVerifiedUntilItHasItAgain() {
         for (int start = 0; start < 5; start++) {
             node.crash();
             node.disk().files().remove(EARLY);
             node.start();
 
-            world.runUntil(node::isReady);
+            world.runUntil(node::isVerified);
 
             assertThat(node.disk().files().durable().containsKey(EARLY)).isTrue();
             world.runFor(1000);

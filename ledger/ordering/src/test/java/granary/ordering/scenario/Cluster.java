@@ -250,11 +250,11 @@ final class Cluster {
 
     void awaitReady(List<SimNode> nodes) {
         for (int waitedMillis = 0;
-                waitedMillis < world.deadlineMillis() && !nodes.stream().allMatch(SimNode::isReady);
+                waitedMillis < world.deadlineMillis() && !nodes.stream().allMatch(SimNode::isVerified);
                 waitedMillis += 20) {
             world.runFor(20);
         }
-        world.runUntil(() -> nodes.stream().allMatch(SimNode::isReady), 0);
+        world.runUntil(() -> nodes.stream().allMatch(SimNode::isVerified), 0);
     }
 
     /** Reads, from this node alone, every block that the follower has seen. */

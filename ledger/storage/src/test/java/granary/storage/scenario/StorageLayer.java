@@ -148,7 +148,7 @@ final class StorageLayer {
     }
 
     void awaitReady(List<SimNode> nodes) {
-        nodes.forEach(node -> await(node::isReady));
+        nodes.forEach(node -> await(node::isVerified));
     }
 
     /** Waits until a node that has restarted signs again and lacks no piece, which is long before it is ready. */

@@ -371,7 +371,7 @@ class PacksTest {
     /** B2062. The scrubber is resting, and would not read the file before the holder is ready. */
     @ParameterizedTest
     @CsvSource({"packs, 0", "packs, -1", "proofs, 0"})
-    void aHolderReadsItsFilesBeforeItSaysThatItIsReady(String kind, int offset) {
+    void aHolderReadsItsFilesBeforeItSaysThatItIsVerified(String kind, int offset) {
         world.runFor(1_500_000);
         packing.payFor(3000);
         var name = new Name(kind, packing.awaitPacked(List.of(node)) - 1);
@@ -392,7 +392,7 @@ class PacksTest {
         files.rot(name, offset);
 
         node.start();
-        world.runUntil(node::isReady);
+        world.runUntil(node::isVerified);
 
         assertThat(files.hasRot()).isFalse();
     }
@@ -418,7 +418,7 @@ class PacksTest {
 
     /** B2242. The rows are nobody's, and only make their table large. */
     @Test
-    void aHolderReadsAllOfALargeDatabaseBeforeItSaysThatItIsReady() {
+    void aHolderReadsAllOfALargeDatabaseBeforeItSaysThatItIsVerified() {
         node.crash();
         var large = new byte[1 << 20];
         byte[] key = {};
@@ -430,7 +430,7 @@ class PacksTest {
 
         node.start();
 
-        assertThat(world.reaches(node::isReady, 20_000)).isFalse();
+        assertThat(world.reaches(node::isVerified, 20_000)).isFalse();
     }
 
     /** B2068. */
