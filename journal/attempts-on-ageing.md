@@ -1,7 +1,7 @@
 # Attempts to make closed history lose something
 
 Somebody who wrote none of [the packs](packs.md), [the files of rows](closed-history.md) or [the checkpoints](checkpoint-files.md) read their code, and then tried real 4/4/4 networks of 6798d28d.
-Two attempts lost pieces, each with damage on more holders than the layer survives: [B1181](bugs/B1181-a-restored-database-swept-unread.md), and [B1184](bugs/B1184-a-sector-costs-unconverted-history.md), which is open.
+Two attempts lost pieces, each with damage on more holders than the layer survives: [B1181](bugs/B1181-a-restored-database-swept-unread.md), and [B1184](bugs/B1184-a-sector-costs-unconverted-history.md), which [salvage](salvage.md) has since fixed.
 [B1180](bugs/B1180-a-restart-forgot-a-wrong-pack.md) and [B1182](bugs/B1182-a-foreign-file-passed-the-scrubber.md) gave a false `ready`, and [B1183](bugs/B1183-a-key-used-twice-across-a-checkpoint.md) an audit that passed wrongly.
 No id or key paid again.
 

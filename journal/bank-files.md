@@ -55,6 +55,28 @@ with one, as most real files have, 10,000 payments took 14.9 s to pay, and witho
 The standard's own schemas are not in the repository, and no package that we found has the versions that we need. So CI holds the output to the derived
 schemas, which lack lengths, patterns and choices.
 
+## 100,000 payments
+
+Raising the limit alone would have charged one request 800 MiB, of a budget of 512. So the parser hands over each payment as it ends, the payer signs 10,000 at a time, and the report's entries are made as they are written.
+Keys and digests are unchanged. A file that is resumed is first planned whole, or a token could pay it a ceiling at a time.
+We did not overlap the parts, which would double their memory, nor spool the file to disk, since 100,000 payments that have been read take only 40 MiB.
+
+A gateway's live heap rose from 28 to 120 MiB for a file of 40 MiB, and `pay` ran in a heap of 256 MiB.
+
+Reading is the largest cost: half of the samples of the command's main thread, even now. Searching the tree without streams, and hashing as it goes, took ten readings of 10,000 payments
+from 4.3-4.7 s of thread CPU time to 2.2-2.4 s, and from 4,630 MiB of garbage to 1,510, in three runs each. Debtors are now read together and not in turn, which was not measured by itself.
+
+These are single runs on 4/4/4 nodes, on 32 cores with a load of 60 to 170 from other work, so they are only upper bounds.
+
+| Payments | `pay`, with its report | Its user CPU time | HTTP |
+|---|---:|---:|---:|
+| 10, in a new process | 3.1 s | 6.6 s | 1.6 s |
+| 100,000 of one debtor | 35 s | 24 s | 24 s |
+| 100,000 blocks, of 5,000 debtors | | | 36 s, and 8 s when sent again |
+| 100,001, refused | 6.5 s | 7.0 s | 0.2 s |
+
+The command's refusal is slow because it asks the ledger whether an earlier try may have paid.
+
 ## Files that were written elsewhere
 
 We sent 37 files through a gateway. They came from the test data of six public projects, and from the npm package `sepa`. None is kept here.
@@ -72,7 +94,7 @@ Three things came of it.
 - The npm package `iso20022.js` could not read our `camt.053` without the optional `TtlNtries`, so we write it.
 
 Three of four importers then failed on statements that passed the schema. So we also write `Stmt/CreDtTm`, `Acct/Svcr`, a report's `InitgPty`, and days in place of times for bookings. `iso20022.js` now reads a real
-statement. Odoo's importer was only read, and `genkgo/camt` was not tried again.
+statement in CI, and AqBanking 6.5.3 did once ([B1261](bugs/B1261-statements-without-text-in-aqbanking.md)). Odoo's importer was only read, and `genkgo/camt` was not tried again.
 
 By hand, the reports of version 10 and the statements, from those files and from `BankFilesIT`, passed the standard's own `pain.002.001.10` and
 `camt.053.001.08`. We could not get its `pain.002.001.03`, so those reports have passed only the derived schema.

@@ -74,3 +74,29 @@ Not timed at all: checking proofs side by side, reviewing only late parcels, gat
   time is the optimising compiler. Sorting rows by payer, to share signatures, was dropped on paper: the paths would take a row over one unit of weight.
 - **Under overload the benchmark's own collector pauses for up to 0.5 s,** since its 45 clients share one heap. Those pauses count in the light members' waits.
 - The benchmark keeps 77 bytes for each row, and its checker about 110 more. The run with 20 million accounts peaked at 11 GB, read its balances in 30 s, and was checked in 24. The one with 20 million rows took 13 GB and 43 s. Thirty million rows were not tried.
+
+## The stalls are the disk
+
+The suspects were the collectors, checkpoints, compaction, growing tables and the benchmark's own heap. So 190,000 a second with shared signatures were offered for 40 s, after 20 s of warm-up, while the device's
+counters, RocksDB's warnings and the pauses were recorded. The quiet machine had only AVX2. Holders had 3 and 12 write buffers by turns. Every transfer was answered and checked, with no violation.
+
+| Write buffers | 3 | 12 | 3 | 12 | 3 | 12 |
+|---|---:|---:|---:|---:|---:|---:|
+| Each second's p99 was under 1 s until, s | 10 | 24 | 24 | 28 | 24 | 26 |
+| Written before that: the best 5 s, MB/s | 748 | 771 | 769 | 771 | 785 | 771 |
+| After it: the worst 5 s under load | 567 | 586 | 556 | 585 | 587 | 556 |
+| Saved a second over the run | 151,541 | 167,638 | 170,176 | 168,856 | 169,211 | 164,387 |
+| Worst p99, s | 24.2 | 11.2 | 12.8 | 9.6 | 13.0 | 11.4 |
+| A piece's mean wait for its sync, ms | 454 | 149 | 170 | 134 | 208 | 184 |
+| Times that RocksDB held up a holder's writes | 206 | 0 | 0 | 0 | 0 | 7 |
+
+**Five runs stalled once 25 to 30 GB had been written, and the device then took about 590 MB/s.** Presumably a cache of the host was full. Ten to fourteen cores were idle before the stall.
+The twelve nodes write 4.0 kB a transfer, about half of it in each of storage and execution, so that disk sustains about 145,000 a second.
+That predicts no stall below it: `7f23d3fd` carried **135,000 a second for 120 s,** with a median of 220 ms and a worst p99 of 421, on 14 cores, in one run.
+
+- **The collectors were a wrong guess.** In those five runs the longest pause of the one node of each layer that was looked at was 127 ms for a holder and 53 for an executor. The benchmark's longest, up to 273, came after the stall.
+- **Twelve buffers do not raise the rate.** They shortened the worst p99 in each pair, and take memory only while a flush is late: up to 72 MiB more for each column family.
+- **The floor is half of those bytes,** since each piece, result and entry goes to RocksDB's log and then to a blob file. Files of our own, written once, would let this disk carry about 290,000.
+  That changes what a crash and damage can leave, and was not built.
+
+With a signature and a key each, the processors are the limit: [an overload](no-cliff.md#the-targets-measured) saved 102,000 a second on 25 cores.

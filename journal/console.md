@@ -42,3 +42,9 @@ What it adds to the nodes' work was not measured.
 
 `./granary up` must not need Node, so a framework would have meant committing its output. The pages are lists and cards,
 and a 40-line `dom.js` builds them from text nodes. That also let the policy forbid every Trusted Types sink outright.
+
+## The code
+
+`granary.gateway.watch` does the watching. The pages are plain ES modules in [the gateway's resources](../clients/gateway/src/main/resources/granary/gateway/console), with no build step.
+They use only the TypeScript client's bundle and the Inter typeface (SIL Open Font License). The Content-Security-Policy allows only the gateway's own files, and no string as markup.
+`scripts/photograph-console` retakes the pictures.

@@ -167,3 +167,26 @@ Each of ad9612db's turns then filled a new log with 4 million keys, and timed a 
 
 **Both targets are met in all nine starts:** 500,000 keys a second, and a payment within 10 s. The median is 877,000, where 476c0e0f read 473,000 on another machine.
 Over the whole start, with nothing subtracted, the rates are 406,000 to 549,000. The cache had 532 MiB of tables each time, and the 1,000 balances that were read were right.
+
+## A burst of 10 s, at 146fbaca
+
+The machine had only AVX2, and 9fc37213 ran without `--keyed`. Waits and rates are as for the burst of 30 s. The load ends with the burst, so its waits cannot be compared with those above. ed05e28 was not run.
+
+```sh
+./granary bench --size full --accounts 2000000 --signing each --keyed --warmup 50 --rate 15000 --duration 30 --burst 20:10:40000
+```
+
+| | 9fc37213 | 146fbaca | 9fc37213 | 146fbaca | 9fc37213 | 146fbaca |
+|---|---:|---:|---:|---:|---:|---:|
+| Host wait, s | 73.9 | 26.2 | 27.6 | 13.5 | 6.7 | 15.3 |
+| **15,000 a second, 0 to 20 s:** median | 1,872 | 239 | 1,599 | 209 | 1,126 | 201 |
+| Worst p99 | 4,739 | 684 | 4,244 | 530 | 2,768 | 449 |
+| **40,000, 20 to 30 s:** saved a second | 13,538 | 21,654 | 18,101 | 25,107 | 20,085 | 24,686 |
+| In its first 5 s | 14,062 | 16,184 | 13,577 | 14,199 | 14,478 | 20,238 |
+| Median | 7,150 | 3,438 | 5,286 | 3,156 | 4,920 | 2,731 |
+| Worst p99 | 14,587 | 9,518 | 12,700 | 8,207 | 11,060 | 7,883 |
+| **The whole run:** the last save, s | 40.6 | 36.6 | 38.2 | 34.3 | 37.1 | 34.0 |
+| Late in a million | 745,360 | 523,720 | 683,622 | 516,666 | 569,769 | 470,869 |
+| Over 5 s | 334,487 | 85,394 | 243,149 | 36,706 | 186,243 | 42,111 |
+
+No run was cut off. Each saved all 699,910 transfers, with no violation and every balance checked.

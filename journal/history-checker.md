@@ -50,3 +50,29 @@ transfers a second, with four false keepers, a killed leader and six wipes; the 
 **The checker itself was wrong once.** It compared the final register with the end of its replay, but feeds are followed past the
 height of that register, and a hold that expired in between was reported as lost, in three runs. It now compares at the register's
 height, and demands that no trade lies above it. The same three records then passed.
+
+## The checks
+
+The numbers are those of [the promises](../docs/promises.md).
+
+| Check | Demands |
+|---|---|
+| *one-outcome* | P22, and no `expired` if the run ended inside the id's window |
+| *one-transfer-to-a-place*, *real-time-order* | P3: each transfer has its own place, above every height seen before it was sent |
+| *id-used-once* | P23 and P24 |
+| *right-verdict* | P25, by replaying the receipts from the opening balances |
+| *nothing-lost*, *money-conserved* | That replay ends in the final balances, with the same sum |
+| *right-read* | Each read equals the replay at its height |
+| *read-your-saves*, *fresh-read* | No read is below a height that its member had seen, or that another had seen 35 s earlier |
+| *same-roots* | P4, for executors that never told `false-root`. The final balances must be under such a root |
+| *no-quorum-no-save* | Nothing is both sent and saved from 2 s after a layer lost its quorum, until it returns |
+
+With a [side load](../docs/bench.md#the-side-load), the checks down to *fresh-read* judge that too: its refusals' reasons, the whole final register, and P27. Three more apply:
+
+| Check | Demands |
+|---|---|
+| *whole-feed* | Each page goes on from its cursor with no gap or repeat, and has the right length and count |
+| *right-feed* | P33: exactly the entries that the receipts and expiries call for, each following from its account's last |
+| *right-statement* | P34 |
+
+An `unknown` trade ends the side load's replay at the height seen when it was sent, and an unserved feed ends the checks of it and its statements. The summary counts both, and the campaign allows neither.

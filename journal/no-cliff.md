@@ -106,3 +106,21 @@ B640 and B666 have other causes, and remain.
 
 With early proposals `NoCliffTest` gave light members a worst p99 of 2,002 ms. Forty-five lanes of 1,024 are 46,000, which is well over the shared window. A lane of a crowd now gets one batch, or an equal share of that window.
 The same test then gave 1,789 ms in the overload's first two seconds and 1,030 to 1,380 after, with 53,400 saved. A fixed 512 gave the same, and does not follow the number of lanes.
+
+## The targets, measured
+
+These are single runs. The real ones were of 4/4/4 on a quiet machine with only AVX2, at `5e8acad7` or, for the overload, `7f23d3fd`. They saved and checked every transfer. The simulated ones were of 31/60/13, with `--cores 32 --weight 16`.
+None of the three targets was measured on real processes at full size.
+
+| Options | Result |
+|---|---|
+| `bench --keyed --capacity 142500 --warmup 20 --rate 190000 --duration 60` | 99,413 saved a second during the load, where the most that has been carried is 95,000. The first 5 s saved 61,000, and the others 90,000 to 110,000. Own lanes carried 99% |
+| `sim --load 30000 --burst 2:60:100000 --duration 64 --drain 1 --popularity zipf` | 51,130 to 59,123 in each 5 s after the first, where the model's highest rate is 50,000. It needs a heap of over 8 GB |
+| `bench --keyed --rate 40000 --warmup 20 --duration 12`; and `--dispersers 0` | 10.1 cores and a median of 189 ms; 11.5 and 311 |
+| `sim --load 15000 --duration 6 --popularity zipf`; the same | 17.2 cores; 18.1. At 40,000 a second: 26.0; 26.2 |
+| `sim --load 8000 --duration 420`, with two thirds of each layer killed for 360 s | The first save came 19 s after the nodes were started, 40,000 a second was first passed at 32 s, and over 50,000 were saved from 35 s |
+
+- **The overloads do not test light members,** since members' backlogs were general. `NoCliffTest` does that in the simulator. On real processes the figure is still [2.7 s](ceilings.md#every-run).
+- **The outage has no crawl.** The time counts from the processes' start, which is before the quorum's return: the model charges each of the 70 nodes 6 s of a core to start, which is 13 s of the machine.
+  At 500 a second the first save also came after 20 s. Clients went on retrying, lapsed ids too, but callers did not pay again under new ids.
+- **Members still stay in their own lanes while a backlog lasts.** That was left, since the overloaded ledger saves no less than its highest rate that way.

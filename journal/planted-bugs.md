@@ -267,3 +267,14 @@ Only these four were planted again afterwards. With no bug planted, their tests 
 | junk-acknowledgements-preferred | `CertificateBuilderTest.aTicksBatchesShareOneQuorumOfSignaturesAndTheJunkOfTwentyHoldersIsLeftOut` |
 | junk-acknowledgements-quoted | `AcknowledgementTest.acknowledgementsPaddedWithJunkAreLeftOutWhenHonestOnesWillDo` |
 | lost-vote-never-repeated | `CrashTest.bareQuorumThatLosesItsVotesOnceStillFinalizesThatView` |
+
+## All 194, on `936464d3` (3 storms each)
+
+That took 197 minutes of processor time. Two bugs no longer applied, one was caught only by a storm though it names a test, and two named tests failed with no bug planted, because they ran in the wrong folder. Four survived:
+
+| Bug | Why | Now caught by |
+|---|---|---|
+| checkpoint-not-atomic | No test cut the power at that moment | `CheckpointCutTest` |
+| idle-client-gets-no-seal | Its test judged only a wait, which no longer depends on that seal | `ClientLimitsTest.aClientsFirstWatchGetsASealWithoutWaitingForABlock` |
+| repeat-signed-early | Its test relied on a race, which it no longer won | `HoldingTest.aNewLifeSyncsThePiecesThatItFindsBeforeItSaysAnythingToAnOrderer` |
+| ordered-piece-filed-as-unordered | A second rule had come to guard the same case | The same test, with both rules broken |

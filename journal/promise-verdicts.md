@@ -141,6 +141,55 @@ One member was rekeyed twice under 8,684 answers, and eight `pay` commands raced
 
 Aimed tries on the same commit broke P12 and P76 (B2441), P22, P50 and P82 (B2450), P59 and P94 (B2451), and P40 (B2395).
 
+## On `9badeae2`, with all features
+
+A model that wrote none of the product recorded and judged these runs. They ran side by side from one build, on small networks, on 32 cores at a load that reached 115.
+
+**One simulated amendment stalled, and no other check objected. No payment was lost or made twice, and no answer was wrong or stale.** *Held* means only that these runs did not break it.
+
+| Run | Result |
+|---|---|
+| `run --seed 14001 --minutes 4 --liars --stories issuers_say,daily_limit,long_draft,returns,lists --ordeals none` | Every check that applied held, on 31,235 places. P103 to P107 held on five stories each |
+| `drill --seed 14002 --only last-release`, with 0.2.0 | P88, P89 and P91 held |
+| The same for `packs`, `forks` and `members` | P16, P47, P73, P76, P84, P87 and P100 held, as far as those drills reach |
+| `sim`, seeds 2,000,000 to 2,000,899 at mixed sizes, and at least 231 more before the sweep was stopped | **One violation, which is open.** Seed 2000395 waited 60 s in vain for a pending amendment to be enacted (P93). Whether the product or the simulator is at fault is not known. Replay it with `./granary sim --seed 2000395 --size mixed --trace` |
+| `SEEDS=3 scripts/plant-bugs`, with the 13 bugs added since `936464d3` and three changed ones | A named test caught each. The control with no bug was not run |
+
+Each drill caught its three forgeries. Those of `run` were not tried.
+
+**Not run on this commit:** the full-size campaign, `fill-bounds`, `gateway-crowd`, the rest of 20,000 seeds, the other planted bugs and drills, the ordeals and disasters, and the tutorial and guide of 0.2.0.
+So P9, P11 to P13, P19, P85, P86, P90, P92 to P96, P101 and P102 are among those not checked on real processes. Later commits were not judged.
+
+## On `936464d3` and later, with a bank's features
+
+A model that wrote none of the features recorded and judged these runs. It did write the fixes of B1295 to B1300. All had 4/4/4 nodes, on 32 cores at a load of 25 to 90.
+
+**No payment was lost or made twice, and no answer was wrong or stale.** *Held* means only that these runs did not break it.
+
+| Product | Run | Held |
+|---|---|---|
+| `936464d3` | `run --seed 13001 --minutes 2 --liars --cuts --sql --stories none`, with all ordeals and 88,557 places | P9, P21, P47, P70, P71 and P96. P19 in 1.18 s, where 2.42 are allowed. P83 in 3.6 to 9.3 s |
+| `936464d3` | `drill --seed 13002 --only traitors` | P12 |
+| `21ce33f4` | `drill --seed 13003`, only `forks`, `members` and `next-release`, with 3,093, 7,838 and 12,704 payments | P87, P100 and P101. P84 in part, since nothing showed that a rival transfer was ordered |
+| `cdfc34b6` | The same, only `last-release` and `packs` | P88, P89 for keys, P91 for the release 0.2.0, and P73 inside packs |
+| `cdfc34b6` | `run --seed 13004 --minutes 6 --liars --stories issuers_say,daily_limit,long_draft --ordeals none` | P104 on six tokens, and P105 on four drafts, of which two were sent again after five minutes. **It failed *issuer-decides*** |
+| `7f23d3fd` | The same for 2.5 minutes, with `lists` | P103, P104, P105 and P107 |
+| Returns, before they were merged | The same with `--seed 13006 --minutes 3 --stories returns` | P106 on four payments |
+
+*issuer-decides* was wrong, and [was replaced](replaced-tests.md#changes-that-await-a-second-reader). The first `last-release` drill failed too, since it gave `verify` no `--genesis`. Its kept receipt verified with one.
+Every new check caught its forgeries. **Not checked:** a day of history (P11), the full size (P13), the programs of 0.2.0 (P90), and a draft's deadline or a cancellation that wins its race (P105).
+
+Of the promises of `9fc37213`, none was dropped. The changelog lacked one new condition, and now has it: retired keys must stay secret.
+
+| Aimed at | Result |
+|---|---|
+| The requester | [B1295](bugs/B1295-a-busy-liar-ends-no-round.md), a stall |
+| The half pace | [B1296](bugs/B1296-a-batch-overtook-a-held-one.md), a longer wait. Chaos runs now change the pace, and found nothing more in it |
+| The executor's pipeline | Blocks that run on real threads, while the last is hashed, give the serial roots |
+| Dispersers' reports | Only read. A report on a parcel that has been answered cannot be refuted, but can at most bring the client back early, for one more deadline |
+
+Seeds 1,000,000 to 1,003,499 had seven violations, from B1298, B1299 and B1300. Only B1298 was in the product, and none was a wrong answer. 200 seeds take ten core-minutes.
+
 ## On `4f74ac38` and `5d9e538b`, with closed history and recovery by epoch
 
 A model that wrote none of the product's changes recorded and judged these runs. Both had 4/4/4 nodes and three gateways, on 32 cores at a load of 90 to 330.
@@ -172,7 +221,7 @@ The six new forgeries were caught on the first record, and so were the seven old
 No spoiled file lasted until an inspection, so only a forgery exercised the demand that `inspect` reports one.
 
 Of the promises of `9fc37213`, none was dropped. The changelog lacked the half pace, which adds 0.4 s to the bound on the wait (P19), and had lost the three conditions of epochs. It has them all now.
-P76 no longer says that the pieces of a given-up block are kept for ever, since packing deletes them. `9fc37213` did not promise that. [B1184](bugs/B1184-a-sector-costs-unconverted-history.md) is open.
+P76 no longer says that the pieces of a given-up block are kept for ever, since packing deletes them. `9fc37213` did not promise that. [B1184](bugs/B1184-a-sector-costs-unconverted-history.md) was open then.
 
 ## On `8abf96cc` to `64d3b868`, with the speed work and epochs
 

@@ -59,3 +59,38 @@ backlog and one executor nearer than the rest, and no test on one machine had al
 **Still weak.** Losing two preferred dispersers across three sites takes nearly all of the 2 s allowed. Beyond the byte quota, members are not slowed alike: at 180,000 the median
 stayed under a second while the worst member waited 14 to 19 s. And when many storage nodes return together they share one healing rate: in run 2, the 19 were
 signing again within seconds, but still not `ready` after a minute.
+
+## One machine for each node, with 0.3.0
+
+[The questions](the-tail.md#the-drill-at-full-size-on-one-machine) were the drill, 150,000 a second, and a power cut. There were 111 virtual machines on four sites, 40 ms apart: orderers and holders of 2 cores,
+nine dispersers of 4, and executors of 8 with AVX-512. Six of 8 cores sent the load, and one more took the three newcomers. Links were tunnels that used the machines' own cores, with no cap on their rate.
+The hosts were shared: an executor lost from 0.1 to 3 cores to other guests. Five executors kept the index. Every transfer had its own signature and a payment key.
+
+These are single runs of `0a50026a`, with the trial's scripts of the next commits. All saved every transfer, with no violation.
+
+| Run | Result |
+|---|---|
+| The drill | None of 3,832,155 was late. The median was 438 ms, and the longest wait 1.7 s. The new epoch began 46 s after the charter was submitted |
+| All lose power at 40,000 a second | First saves 16 s after the start, and the offered rate after 29 s. One executor was not `ready` at the end |
+| 150,000 a second for 120 s, with one holder's machine lost | Median 449 ms, and no wait within reservations over 1.5 s for 113 s. Then a stall: worst p99 6.2 s. Two executors lagged to the end |
+
+Two runs before them gave nothing. In one, `play-faults` never restarted a node whose fault had no duration. In the other the load machines missed their start.
+
+**The stall was the heap's growth.** An executor began with half of its heap, and touched every page. When the id window had filled 60% of that, the collector added 2.5 GB and touched them inside a pause, for 0.8 to 2 s.
+All executors hold the same data, so ten of them did it within 24 s, and two others were already behind. Now the heap starts whole. Touching the first half took about 2 s, so a start should take 2 s longer.
+Touching nothing would start sooner, and move the cost into the first burst. We did not try that.
+
+**After the power cut, executors were last.** Orderers were ready after 6 s. Two executors that we watched listened after 5 and 7 s, and were ready after 27 and 36. For most of that they had a quarter of a core busy, and waited for a cold disk.
+We infer that this is the window of payment keys, which one thread rebuilds by small reads after the register and the ids. Reading the logs side by side is the next thing to try.
+
+One question is left that only these machines answer: with the whole heap, does 150,000 a second hold for two minutes, and does the drill still pass with the bank's new rules in the executor?
+
+Fresh machines of the same sizes ran `146fbaca` once each, with no violation.
+
+| Run | Result |
+|---|---|
+| The drill | None of 3,832,155 was late. The median was 392 ms, and the longest wait 1.47 s |
+| 150,000 a second for 120 s | Median 461 ms. Within reservations 63 in a million were late, against 34,591 before, and the longest wait was 2.3 s. Of all transfers, 14,764 in a million were late |
+
+The longest pause of any executor fell from 2,009 ms to 188. **But the worst p99 rose from 6.2 to 7.4 s,** for member 0, which was beyond its reservation. So the heap was not the only cause, and we have not found the other.
+Two executors again lagged to the end, and a quarter of the transfers went through members' own lanes.

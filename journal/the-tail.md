@@ -111,3 +111,5 @@ which reads twenty pieces for each that it missed, and 104 cold JVMs in 72 s.
 During the restarts the rate fell to nothing for up to 10 s at a time. The backlog was nearly gone by the 125th second, though the load lasted until the 103rd. The target is still missed by far.
 
 A question for separate machines: does the drill meet its target when a node that starts or repairs takes no processor from the others?
+Two more need them, since 32 cores carry only 40,000 a second at full size, and a process cannot lose unsynced writes. Does 31/60/13 carry 150,000 a second with executors of 8 cores, over round trips of 40 ms?
+And how soon is the offered rate back after every machine loses power? The smallest answer is one machine for each node, of the manual's least sizes.

@@ -79,3 +79,32 @@ These are single runs on the shared machine, at a load of about 50, so they do n
 **Among 2 million accounts bulks are far slower,** presumably because scattered payers are read singly, with a seal each. One run at a load of 60, with shared signatures, gave 9,441 a second from 256 callers
 and 13,187 from 2,000. A look-up of many accounts in one message is the next step. 7,000 callers of single payments, who overflow the queue, got 5,406, and the heap needed no full collection.
 `scripts/gateway-crowd` passed on that network. An earlier run had served the modest caller through every flood, but a rebase broke the checkout's build before its last checks.
+
+## A second attempt
+
+`d9d9c2e1` ran by turns with four changes on top of it, on a quiet machine with only AVX2. The manual's figures for commands are from the "after" columns, and those for TypeScript from the last row below.
+Its other rows are of [`64d3b868` and `ad9612db`](figures-of-0.3.0.md), or of [`3b17c5a9`](ceilings.md#every-run).
+
+| | Before | After | Before | After | Before | After |
+|---|---:|---:|---:|---:|---:|---:|
+| Host wait, s | 960 | 548 | 0.5 | 1.0 | 4.8 | 1.4 |
+| Singles a second, 2,048 callers | 2,900 | 5,436 | 7,750 | 8,026 | 7,219 | 8,030 |
+| Bulks of 100, 256 callers | 16,709 | 22,978 | 32,838 | 30,047 | 30,882 | 29,240 |
+| `pay` of 240,000 rows, s | cut off | 12.48 | 10.70 | 11.78 | 13.49 | 12.47 |
+| Of one row | 2.82 | 1.45 | 1.40 | 1.58 | 1.70 | 1.50 |
+| `transfer` | | 1.18 | 1.10 | 1.20 | 1.12 | 1.02 |
+| `balance` | | 0.88 | 0.94 | 1.04 | 1.01 | 0.97 |
+
+The commands' balances were right. The gateway's answers were all `settled`, but a broken build of the TypeScript package ended each run before they were compared with the feeds.
+
+| Change | What it gave by itself | |
+|---|---|---|
+| A local gateway starts with 512 MiB of heap (`8fce7c06`). Its collector had been 15% of a profile | Singles gained 4 and 11%, and bulks lost 8 and 5% | Reverted |
+| `pay` uses six threads, since code that is being profiled shares its counters (`a953cac9`) | Checking the file took 11.7 s of CPU in place of 15.6. Paying it was no quicker | Reverted, but for looking up each pair once, which was not timed alone |
+| The TLS key's tables and the parser of genesis are prepared beside the main thread, and signed jars are opened after logging has searched them | Nothing that the table shows. In nine turns on the shared machine, `transfer`'s median fell from 0.91 to 0.77 s, and `balance`'s from 0.72 to 0.67 | Kept |
+| TypeScript keeps loaded keys and assets' scales, and makes hexadecimal without copies (`65524732`) | In one pair, with every entry checked: 1,556 to 1,706 signed and submitted, and 662 to 1,246 by `transfer`. Host wait was 197 and 55 s, which favours the second. On the shared machine `transfer`'s CPU fell by 17%, and the other's by 1% | Kept |
+
+A wrong guess was that the class cache's profiles delay the optimising compiler in a large `pay`. With `-XX:-AOTReplayTraining` it took as long.
+
+**The targets for the gateway, TypeScript, `transfer` and the large file are still missed.** The file spends about 3.7 s outside paying, 4 until its first receipt, mostly on marking its pairs, and 3 to 4 on its rows.
+Those steps follow each other, so 5 s needs a design in which marks weigh less.

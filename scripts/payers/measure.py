@@ -85,6 +85,9 @@ def measure_commands(network: Network, most_rows: int) -> None:
         for payer, payee in transfers:
             network.promised.add(payer, payee)
         print(f"pay of {rows:,}: {seconds:.2f} s", flush=True)
+    waited, _ = network.timed("transfer", "--from", 1, "--to", 2, "--amount", 1)
+    network.promised.add(1, 2)
+    print(f"transfer: {waited:.2f} s")
     waited, answer = network.timed("balance", 1)
     if int(answer["balance"]) != network.expected(1):
         sys.exit(f"The balance is wrong: {answer}")

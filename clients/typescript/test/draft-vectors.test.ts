@@ -23,8 +23,17 @@ const RECORDS: RegisterRecord[] = [
     balance: 50n,
     held: 0n,
     entries: ZERO_HASH,
+    frozenByIssuer: false,
+    consentWithdrawn: false,
   })),
-  { type: 'asset', id: 'UNIT@0', goods: { type: 'currency', name: 'units', scale: 0 }, issuer: 0n, issued: 150n },
+  {
+    type: 'asset',
+    id: 'UNIT@0',
+    goods: { type: 'currency', name: 'units', scale: 0 },
+    issuer: 0n,
+    issued: 150n,
+    consents: { restricted: false, members: [] },
+  },
 ];
 const pay = (from: bigint): Operation => ({ type: 'transfer', from, to: 4n, amount: 1n });
 const OPEN: Operation = { type: 'open-account', account: 0n, asset: 'UNIT@0', keys: keysOf('drafter') };

@@ -12,6 +12,7 @@ import {
   verifyFeedPage,
   verifyStatement,
 } from '../src/index.ts';
+import { Claim } from '../src/ledger/claim.ts';
 import { Vote } from '../src/ledger/handover.ts';
 import { TransactionKey } from '../src/ledger/id.ts';
 import { RegisterRecord } from '../src/ledger/records.ts';
@@ -66,6 +67,20 @@ test('claims, notes and key logs read and write as published', () => {
   assert.deepEqual([claimed.body.operations.length, claimed.body.claim?.keys.length], [1, 2]);
   assert.deepEqual(note.body.operations, []);
   assert.deepEqual(encode(RegisterRecord, decode(RegisterRecord, vector('key-log-head'))), vector('key-log-head'));
+});
+
+test('charges and daily counters read and write as published', () => {
+  const untagged = vector('claim-with-charges').slice(1);
+  const claim = decode(Claim, untagged);
+  const group = decode(RegisterRecord, vector('daily-counters'));
+
+  assert.deepEqual(claim.charges, [
+    { counter: 0x107n, amount: 250n, limit: 1000n },
+    { counter: -2n, amount: -5n, limit: 0n },
+  ]);
+  assert.deepEqual(encode(Claim, claim), untagged);
+  assert.deepEqual(group.type === 'counters' && group.counters[0], { name: 0x107n, total: 250n });
+  assert.deepEqual(encode(RegisterRecord, group), vector('daily-counters'));
 });
 
 test("an account's signature does not pass for a claim's", () => {

@@ -22,6 +22,7 @@ async function claimed(): Promise<Transaction> {
     keys: [name],
     fingerprint: name,
     detail: new Uint8Array(),
+    charges: [],
   } as const;
   const body = { ...unclaimed.body, claim };
   const [payers] = await authorise(GENESIS, [body], PAYER);

@@ -67,7 +67,16 @@ export function registerOf(records: RegisterRecord[], height = 3, timeMillis = N
 /** Of account 2, as a gateway sends it. */
 export function accountReply(height: number, balance: bigint, timeMillis = NOW_MILLIS): { proof: string } {
   const keys = { threshold: 1, keys: [BLOCK] };
-  const shared = { type: 'account', member: 0, asset: 'UNIT@0', status: 'open', issuer: false, keys } as const;
+  const shared = {
+    type: 'account',
+    member: 0,
+    asset: 'UNIT@0',
+    status: 'open',
+    frozenByIssuer: false,
+    consentWithdrawn: false,
+    issuer: false,
+    keys,
+  } as const;
   const accounts = [0n, 1n, 2n, 3n, 4n].map((number) => ({ ...shared, number, balance, held: 0n, entries: ZERO_HASH }));
   return { proof: toBase64(registerOf(accounts, height, timeMillis)({ type: 'account', number: 2n }, 2)) };
 }
@@ -88,8 +97,17 @@ export function payerReply(url: unknown, key = sampleKey('account:1').publicKey)
       balance: 0n,
       held: 0n,
       entries: ZERO_HASH,
+      frozenByIssuer: false,
+      consentWithdrawn: false,
     },
-    { type: 'asset', id: asset, goods: { type: 'currency', name: 'Unit', scale: 2 }, issuer: 0n, issued: 0n },
+    {
+      type: 'asset',
+      id: asset,
+      goods: { type: 'currency', name: 'Unit', scale: 2 },
+      issuer: 0n,
+      issued: 0n,
+      consents: { restricted: false, members: [] },
+    },
   ];
   const slot = ['/v1/accounts/1', `/v1/assets/${asset}`].indexOf(new URL(String(url)).pathname);
   const record = records[slot];

@@ -16,6 +16,12 @@ export function toHex(bytes: Uint8Array): Hex {
   return nodeBuffer?.from(bytes).toString('hex') ?? hex.encode(bytes);
 }
 
+/** For many parts of one array, none of which is then copied. */
+export function hexOfParts(bytes: Uint8Array): (start: number, end: number) => Hex {
+  const view = nodeBuffer?.from(bytes.buffer, bytes.byteOffset, bytes.length);
+  return (start, end) => view?.toString('hex', start, end) ?? hex.encode(bytes.subarray(start, end));
+}
+
 export function fromHex(text: string): Uint8Array {
   const bytes = new Uint8Array(text.length >> 1);
   hexInto(text, bytes, 0);

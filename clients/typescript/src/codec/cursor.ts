@@ -1,14 +1,22 @@
 import { wellFormed } from '../errors.ts';
-import { type Hex, hexInto, toHex } from './bytes.ts';
+import { type Hex, hexInto, hexOfParts } from './bytes.ts';
 
 /** The bytes that a layout reads, from first to last. */
 export class Input {
   #position = 0;
+  readonly #hexOf: (start: number, end: number) => Hex;
 
-  constructor(private readonly bytes: Uint8Array) {}
+  constructor(private readonly bytes: Uint8Array) {
+    this.#hexOf = hexOfParts(bytes);
+  }
 
   get remaining(): number {
     return this.bytes.length - this.#position;
+  }
+
+  /** The next byte, which stays unread. */
+  peek(): number | undefined {
+    return this.bytes[this.bytes.length - this.remaining];
   }
 
   take(length: number): Uint8Array {
@@ -16,7 +24,7 @@ export class Input {
   }
 
   hex(length: number): Hex {
-    return toHex(this.take(length));
+    return this.#hexOf(this.#skip(length), this.#position);
   }
 
   /** Reads up to four bytes, the highest first. */

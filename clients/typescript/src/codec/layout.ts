@@ -175,6 +175,16 @@ export function optional<T>(item: Layout<T>): Layout<T | undefined> {
   };
 }
 
+/** Whether this byte is there. What follows must never begin with it. */
+export function mark(byte: number): Layout<boolean> {
+  return {
+    read: (input) => input.peek() === byte && u8.read(input) === byte,
+    write(present, output) {
+      if (present) u8.write(byte, output);
+    },
+  };
+}
+
 /** Fields one after another, in the order in which they are named. */
 export function struct<T extends object>(fields: { [K in keyof T]: Layout<T[K]> }): Layout<Readonly<T>> {
   const names = Object.keys(fields) as (keyof T)[];
@@ -191,30 +201,44 @@ export function struct<T extends object>(fields: { [K in keyof T]: Layout<T[K]> 
 }
 
 /** One byte that stands for a word: `first` for the first, and so on. */
-export function oneOf<const W extends string>(what: string, first: number, words: readonly W[]): Layout<W> {
+export function oneOf<const W extends string>(
+  what: string,
+  first: number,
+  words: readonly W[],
+  codes: Partial<Record<string, number>> = {},
+): Layout<W> {
+  let next = first;
+  const byCode = new Map(
+    words.map((word) => {
+      next = (codes[word] ?? next) + 1;
+      return [next - 1, word];
+    }),
+  );
+  const inOrder = [...byCode.keys()];
   return converted(
     u8,
     (code) => {
-      const word = words[code - first];
+      const word = byCode.get(code);
       wellFormed(word !== undefined, `unknown ${what}`);
       return word;
     },
     (word) => {
       wellFormed(words.includes(word), `unknown ${what}`);
-      return first + words.indexOf(word);
+      return inOrder[words.indexOf(word)] as number;
     },
   );
 }
 
 type Variant<V> = { [K in keyof V]: { readonly type: K } & ValueOf<V[K]> }[keyof V];
 
-/** One byte that chooses a layout, counting from `first` in the order in which they are named, and then that layout. */
+/** One byte that chooses a layout, counting from `first` in the order in which they are named, and then that layout. `tags` makes the count jump. */
 export function union<V extends Record<string, Layout<object>>>(
   what: string,
   first: number,
   variants: V,
+  tags: Partial<Record<keyof V, number>> = {},
 ): Layout<Variant<V>> {
-  const tag = oneOf(what, first, Object.keys(variants));
+  const tag = oneOf(what, first, Object.keys(variants), tags);
   const variant = (type: string) => variants[type] as Layout<object>;
   return {
     read(input) {

@@ -7,11 +7,14 @@ import { nodeCrypto } from '../platform.ts';
 
 const BYTES = 32;
 const REMEMBERED_SIGNATURES = 4096;
+const REMEMBERED_KEYS = 4096;
 const Y_MASK = 2n ** 255n - 1n;
 const SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
 
 /** Many answers share one seal, and many transactions one signature. Each item is key, message and signature. */
 const knownValid = new Set<string>();
+/** Loading a key costs half as much as checking a signature with it. */
+const loadedKeys = new Map<Hex, ReturnType<typeof load>>();
 
 /** Whoever holds a private key. It may answer later, so that the key can live in WebCrypto or in hardware. */
 export interface Signer {
@@ -46,16 +49,29 @@ export function signerFromSeed(seed: Uint8Array): Signer {
 export function verifySignature(publicKey: Hex, message: Uint8Array, signature: Hex): boolean {
   const claim = claimOf(publicKey, message, signature);
   if (knownValid.has(claim)) return true;
-  const key = abytes(fromHex(publicKey), BYTES);
+  const { key, isAcceptable, native } = loaded(publicKey);
   const bytes = abytes(fromHex(signature), 2 * BYTES);
   const valid =
-    isAcceptablePoint(key) &&
+    isAcceptable &&
     isAcceptablePoint(bytes.subarray(0, BYTES)) &&
     bytesToNumberLE(bytes.subarray(BYTES)) < ed25519.Point.Fn.ORDER &&
-    (nodeCrypto?.verify(null, message, { format: 'jwk', key: jwkOf(key) }, bytes) ||
+    ((native && nodeCrypto?.verify(null, message, native, bytes)) ||
       ed25519.verify(bytes, message, key, { zip215: false }));
   if (valid) remember(claim);
   return valid;
+}
+
+function loaded(publicKey: Hex) {
+  const found = loadedKeys.get(publicKey) ?? load(publicKey);
+  if (loadedKeys.size >= REMEMBERED_KEYS) loadedKeys.clear();
+  loadedKeys.set(publicKey, found);
+  return found;
+}
+
+function load(publicKey: Hex) {
+  const key = abytes(fromHex(publicKey), BYTES);
+  const isAcceptable = isAcceptablePoint(key);
+  return { key, isAcceptable, native: isAcceptable && nodeCrypto?.createPublicKey({ format: 'jwk', key: jwkOf(key) }) };
 }
 
 /** The only points whose sign can be encoded wrongly are of small order, so y says all. */

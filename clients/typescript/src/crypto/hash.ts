@@ -14,6 +14,7 @@ const TAGS = {
   entry: 8,
   charter: 13,
   openingPayload: 14,
+  list: 20,
 } as const;
 
 const Pair = struct({ left: hash, right: hash });

@@ -1,6 +1,6 @@
 /** Trees in the shape of RFC 6962: neighbours are paired level by level, and a node without one moves up unchanged. */
 import type { Hex } from '../codec/bytes.ts';
-import { hash, list, u8, type ValueOf } from '../codec/layout.ts';
+import { hash, i32, list, u8, type ValueOf } from '../codec/layout.ts';
 import { join, ZERO_HASH } from './hash.ts';
 
 /** The siblings on the way from a leaf to the root, lowest first. */
@@ -23,6 +23,36 @@ export function rootFrom(path: Path, leaf: Hex, index: number, leaves: number): 
     }
   }
   return used === path.length ? node : undefined;
+}
+
+/** One proof for many leaves: the siblings that they do not give themselves, from the lowest level up and left to right. */
+export const MultiPath = list(i32, hash);
+
+/** Whether the indexes rise, and a tree of so many leaves has these hashes there. */
+export function provesAll(
+  path: Path,
+  given: readonly { index: number; hash: Hex }[],
+  leaves: number,
+  root: Hex,
+): boolean {
+  if (!given.every(({ index }, at) => index > (given[at - 1]?.index ?? -1) && index < leaves)) return false;
+  let nodes = new Map(given.map((leaf) => [leaf.index, leaf.hash]));
+  let used = 0;
+  for (let last = leaves - 1; last > 0; last = half(last)) {
+    const parents = new Map<number, Hex>();
+    for (const [at, node] of nodes) {
+      if (parents.has(half(at))) continue;
+      if (neighbourOf(at) > last) {
+        parents.set(half(at), node);
+        continue;
+      }
+      const sibling = nodes.get(neighbourOf(at)) ?? path[used++];
+      if (sibling === undefined) return false;
+      parents.set(half(at), at % 2 === 0 ? join(node, sibling) : join(sibling, node));
+    }
+    nodes = parents;
+  }
+  return used === path.length && (nodes.size === 0 || nodes.get(0) === root);
 }
 
 export class MerkleTree {

@@ -28,7 +28,7 @@ export interface DraftSummary {
 export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSummary {
   const { body, referenced } = draft;
   const parties = partiesOf(body, referenced);
-  const { opensMillis, closesMillis } = windowOf(body.id, referenced.genesis.timing);
+
   const words = {
     reference: safeText(body.reference),
     memo: safeMemo(body.memo),
@@ -41,10 +41,28 @@ export function plainWords(draft: Draft, yours: readonly Hex[] = []): DraftSumma
       const names = parties.filter((party) => party.keys.keys.includes(key)).map((party) => party.name);
       return `${state} key ${key.slice(0, 16)} for ${names.join(' and ') || 'nobody'}${yours.includes(key) ? ' (yours)' : ''}`;
     }),
-    window: `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`,
+    window: windowInWords(draft),
     cautions: cautionsOn(draft, parties),
   };
-  return { ...words, text: layOut(`Transaction ${body.id} of ${draft.origin.name}`, words) };
+  return { ...words, text: layOut(headingOf(draft), words) };
+}
+
+function headingOf({ body, origin }: Draft): string {
+  return body.ticket
+    ? `Draft ${body.id} of ${origin.name}. It may run under another id, so ask for its outcome with this file.`
+    : `Transaction ${body.id} of ${origin.name}`;
+}
+
+function windowInWords({ body, referenced, closesMillis }: Draft): string {
+  const { opensMillis } = windowOf(body.id, referenced.genesis.timing);
+  if (body.ticket === undefined) {
+    return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
+  }
+  const time = (millis: number) => instant(millis).replace(/^(.*)T(.{8}).*$/, '$2 UTC on $1');
+  return (
+    `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment ` +
+    `from ${time(opensMillis)} until then. Until it settles, any party that signs it can call it off.`
+  );
 }
 
 /** Whose keys are whose is the one thing here that an old proof can get wrong. */

@@ -2,12 +2,16 @@ import { fromBase64, fromHex, type Hex, toBase64, toHex } from '../codec/bytes.t
 import { allowOnly, objectIn, objectsIn, printJson, textIn, textsIn } from '../codec/json.ts';
 import { decode, encode } from '../codec/layout.ts';
 import type { Signer } from '../crypto/ed25519.ts';
+import { MerkleTree } from '../crypto/merkle.ts';
 import { holds, wellFormed } from '../errors.ts';
 import { handoversFor, openFile, withCarried } from '../files/proof-file.ts';
 import type { CallOptions, GranaryClient } from '../gateway/client.ts';
 import type { Genesis } from '../ledger/genesis.ts';
+import { isSameKey, type TransactionKey, windowOf } from '../ledger/id.ts';
+import { nameOfTicket, type Ticket } from '../ledger/ticket.ts';
 import { type Authorisation, authorise, authorises, Body, keyOf, Transaction } from '../ledger/transaction.ts';
-import { originOf, type Party } from './parties.ts';
+import { seriesFrom } from './body-series.ts';
+import { originOf, type Party, partiesOf } from './parties.ts';
 import { ProofBundle, UnprovenError } from './proof-bundle.ts';
 import { ReferencedRecords } from './referenced-records.ts';
 
@@ -19,6 +23,10 @@ export class Draft {
   readonly referenced: ReferencedRecords;
   /** The party whose id the draft uses. */
   readonly origin: Party;
+  /** The keys of all the bodies that a signature covers, earliest first. Without a deadline there is one. */
+  readonly keys: readonly TransactionKey[];
+  readonly #bodies: readonly Body[];
+  readonly #tree: MerkleTree;
 
   private constructor(
     readonly body: Body,
@@ -28,19 +36,28 @@ export class Draft {
     holds(body.networkTag === proofBundle.genesis.networkTag, 'wrong-network');
     // A summary shows only operations, and a signer must see all that it signs.
     wellFormed(body.claim === undefined, 'it has a claim on payment keys, which no draft may have');
+    this.#bodies = seriesFrom(body, proofBundle.genesis.timing);
+    this.keys = this.#bodies.map(keyOf);
+    this.#tree = new MerkleTree(this.keys.map((key) => key.bodyHash));
     const { bodyHash } = keyOf(body);
     for (const [key, signature] of signatures) {
       wellFormed(body.signers.includes(key), `this draft needs no signature from the key ${key}`);
-      const isSigned = authorises(proofBundle.genesis, key, alone(signature), bodyHash);
+      const isSigned = authorises(proofBundle.genesis, key, this.#authorisation(signature, 0), bodyHash);
       holds(isSigned, 'bad-signature', `the key ${key} did not sign this body`);
     }
     // Nobody should sign what will be too large to send.
     Transaction.of(
       body,
-      body.signers.map(() => alone(BLANK_SIGNATURE)),
+      body.signers.map(() => this.#authorisation(BLANK_SIGNATURE, 0)),
     );
     this.referenced = new ReferencedRecords(body, proofBundle);
     this.origin = originOf(body, this.referenced);
+    // Under another draft's ticket a signature could call that one off, and a party that is left out could not call off this one.
+    wellFormed(
+      body.ticket === undefined ||
+        nameOfTicket(body.ticket) === nameOfTicket(this.#ticketUntil(body.ticket.deadlineMillis)),
+      'its ticket is not the one that its terms and parties give',
+    );
   }
 
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
@@ -78,6 +95,24 @@ export class Draft {
     return new Draft(decode(Body, fromBase64(textIn(file, 'body'))), proofBundle, signatures);
   }
 
+  /**
+   * An unsigned draft of the same terms that can settle once, at any time up to the deadline, which may be ten hours
+   * after it opens. It goes to `submitDraft`, `draftOutcome` and `cancelDraft`.
+   */
+  until(deadlineMillis: number): Draft {
+    const own = `${this.body.origin}.${this.body.id}.`;
+    wellFormed(
+      !this.body.operations.some((operation) => 'hold' in operation && operation.hold.startsWith(own)),
+      'a draft with a deadline cannot name a hold that it places itself',
+    );
+    return new Draft({ ...this.body, ticket: this.#ticketUntil(BigInt(deadlineMillis)) }, this.proofBundle, new Map());
+  }
+
+  /** The last ledger time at which it can run. */
+  get closesMillis(): number {
+    return windowOf((this.keys.at(-1) as TransactionKey).id, this.proofBundle.genesis.timing).closesMillis;
+  }
+
   /** The keys that have yet to sign. */
   get missing(): Hex[] {
     return this.body.signers.filter((key) => !this.signatures.has(key));
@@ -87,15 +122,22 @@ export class Draft {
   async signedBy(signer: Signer): Promise<Draft> {
     const key = signer.publicKey;
     wellFormed(this.body.signers.includes(key), `this draft needs no signature from the key ${key}`);
-    const [{ signature }] = (await authorise(this.proofBundle.genesis, [this.body], signer)) as [Authorisation];
+    const [{ signature }] = (await authorise(this.proofBundle.genesis, this.#bodies, signer)) as [Authorisation];
     return new Draft(this.body, this.proofBundle, new Map([...this.signatures, [key, signature]]));
   }
 
-  transaction(): Transaction {
+  /** The signed transaction that has one of the `keys`. Only a draft without a deadline needs none to be named. */
+  transaction(key?: TransactionKey): Transaction {
+    wellFormed(
+      key !== undefined || this.body.ticket === undefined,
+      'no one transaction decides a draft with a deadline: give it to submitDraft',
+    );
+    const index = key === undefined ? 0 : this.keys.findIndex((own) => isSameKey(own, key));
+    wellFormed(index >= 0, "that key is none of this draft's");
     wellFormed(this.missing.length === 0, `it is not yet signed by ${this.missing.join(', ')}`);
     return Transaction.of(
-      this.body,
-      this.body.signers.map((key) => alone(this.signatures.get(key) as Hex)),
+      this.#bodies[index] as Body,
+      this.body.signers.map((signer) => this.#authorisation(this.signatures.get(signer) as Hex, index)),
     );
   }
 
@@ -110,8 +152,14 @@ export class Draft {
     const proofs = { records: recordProofs.map(toBase64), ...handoversFor(genesis, seals) };
     return `${printJson({ format: FORMAT, network: genesis.network, body, signatures, proofs })}\n`;
   }
-}
 
-function alone(signature: Hex): Authorisation {
-  return { signature, index: 0, bodies: 1, path: [] };
+  #authorisation(signature: Hex, index: number): Authorisation {
+    return { signature, index, bodies: this.keys.length, path: this.#tree.path(index) };
+  }
+
+  #ticketUntil(deadlineMillis: bigint): Ticket {
+    const { ticket: _, ...terms } = this.body;
+    const parties = partiesOf(terms, this.referenced).map((party) => party.origin);
+    return { terms: keyOf(terms).bodyHash, deadlineMillis, parties: parties.sort((one, other) => Number(one - other)) };
+  }
 }

@@ -15,8 +15,13 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       return `Pay ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}.`;
     }
     case 'define-asset': {
-      const { asset, goods, issuer } = operation;
-      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.`;
+      const { asset, goods, issuer, restricted = goods.type === 'currency' } = operation;
+      const consent = restricted ? " Other members need that account's consent to hold it." : '';
+      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.${consent}`;
+    }
+    case 'return': {
+      const { from, to, payment, sequence } = operation;
+      return `Return ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}, of payment ${payment} (entry ${sequence}).`;
     }
     case 'issue':
       return `Issue ${amount(operation.amount, operation.to)} to ${account(operation.to)}.`;
@@ -48,6 +53,24 @@ export function sentenceOf(operation: Operation, referenced: ReferencedRecords):
       const held = `the ${amount(terms.amount, terms.from)} held for ${account(terms.to)}`;
       return `Release to ${account(terms.from)} what is left of ${held} in hold ${operation.hold}.`;
     }
+    case 'set-restricted':
+      return operation.restricted
+        ? `Require the issuer's consent to other members' new accounts in ${operation.asset}.`
+        : `Let members open accounts in ${operation.asset} without the issuer's consent.`;
+    case 'set-member-consent': {
+      const member = `${memberName(operation.member, referenced)} (member ${operation.member})`;
+      return {
+        unset: `Treat ${member} like any other member in ${operation.asset}.`,
+        given: `Consent to any accounts in ${operation.asset} at ${member}.`,
+        withdrawn: `Withdraw consent to all accounts in ${operation.asset} at ${member}. They can pay, but not be paid.`,
+      }[operation.consent];
+    }
+    case 'set-account-consent':
+      return operation.consent === 'given'
+        ? `Consent again to ${account(operation.account)} holding ${operation.asset}.`
+        : `Withdraw consent to ${account(operation.account)} holding ${operation.asset}. It can pay, but not be paid.`;
+    case 'set-issuer-freeze':
+      return `${operation.frozen ? 'Freeze' : 'Thaw'} ${account(operation.account)}, as the issuer of ${operation.asset}.`;
   }
 }
 

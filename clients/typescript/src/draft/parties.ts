@@ -45,12 +45,17 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
   const signing = (operation: Operation): Party[] => {
     switch (operation.type) {
       case 'transfer':
+      case 'return':
         return [account(operation.from)];
       case 'place-hold':
         return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
       case 'define-asset':
         return [account(operation.issuer), member(memberOfAsset(operation.asset))];
       case 'issue':
+      case 'set-restricted':
+      case 'set-member-consent':
+      case 'set-account-consent':
+      case 'set-issuer-freeze':
         return [account(referenced.asset(operation.asset).issuer)];
       case 'redeem':
         return [account(operation.from), account(referenced.asset(operation.asset).issuer)];
@@ -76,5 +81,6 @@ export function partiesOf({ operations, signers }: Body, referenced: ReferencedR
       }
     }
   };
-  return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
+  const all = [...operations.flatMap(signing), ...[...referenced.consentingIssuers].map(account)];
+  return [...new Map(all.map((party) => [party.name, party])).values()];
 }

@@ -8,7 +8,7 @@ import type { ProofBundle } from './proof-bundle.ts';
 
 type Terms = Hold['terms'];
 type KnownAccount = Pick<Account, 'member' | 'asset' | 'status' | 'keys'>;
-type KnownAsset = Pick<Asset, 'goods' | 'issuer'>;
+type KnownAsset = Pick<Asset, 'goods' | 'issuer' | 'consents'>;
 
 /**
  * The accounts, assets and holds that a body names: those in a proof bundle, and those that its operations make. The second
@@ -19,6 +19,8 @@ export class ReferencedRecords {
   readonly members: Genesis['members'];
   /** The assets that it names and does not define. */
   readonly provenAssets = new Map<AssetId, Asset>();
+  /** The issuers that must sign for an account that it opens. */
+  readonly consentingIssuers = new Set<bigint>();
   readonly #proofBundle: ProofBundle;
   readonly #opened = new Map<bigint, KnownAccount>();
   readonly #defined = new Map<AssetId, KnownAsset>();
@@ -63,6 +65,7 @@ export class ReferencedRecords {
     wellFormed(!('amount' in operation) || operation.amount > 0n, 'an amount must be above 0');
     switch (operation.type) {
       case 'transfer':
+      case 'return':
         return this.#requirePayment(operation);
       case 'issue':
         return this.#requireIssued(operation.asset, operation.to);
@@ -80,6 +83,13 @@ export class ReferencedRecords {
       case 'post-hold':
       case 'release-hold':
         return this.#requireTerms(this.terms(operation.hold));
+      case 'set-restricted':
+        return this.#changeConsents(operation.asset, { restricted: operation.restricted });
+      case 'set-member-consent':
+        return this.#setMemberConsent(operation);
+      case 'set-account-consent':
+      case 'set-issuer-freeze':
+        return this.#requireIssued(operation.asset, operation.account);
     }
   }
 
@@ -106,17 +116,44 @@ export class ReferencedRecords {
     this.account(terms.releaser);
   }
 
-  #define({ asset, goods, issuer }: Extract<Operation, { type: 'define-asset' }>): void {
+  #define({
+    asset,
+    goods,
+    issuer,
+    restricted = goods.type === 'currency',
+  }: Extract<Operation, { type: 'define-asset' }>): void {
     const member = memberOfAsset(asset);
     wellFormed(this.account(issuer).member === member, `the issuer of ${asset} must be an account of its member`);
     wellFormed(!this.#defined.has(asset), `${asset} is defined twice`);
-    this.#defined.set(asset, { goods, issuer });
+    this.#defined.set(asset, { goods, issuer, consents: { restricted, members: [] } });
   }
 
   #open({ account, asset, keys }: Extract<Operation, { type: 'open-account' }>): void {
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
     wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
-    this.scale(asset);
-    this.#opened.set(account, { member: this.genesis.epoch.numbering.openerOf(account), asset, status: 'open', keys });
+    const { issuer, consents } = this.asset(asset);
+    const member = this.genesis.epoch.numbering.openerOf(account);
+    this.#opened.set(account, { member, asset, status: 'open', keys });
+    if (
+      consents.restricted &&
+      member !== memberOfAsset(asset) &&
+      consents.members.every((named) => named.member !== member)
+    ) {
+      this.account(issuer);
+      this.consentingIssuers.add(issuer);
+    }
+  }
+
+  #setMemberConsent({ asset, member, consent }: Extract<Operation, { type: 'set-member-consent' }>): void {
+    wellFormed(member < this.genesis.members.length, `there is no member ${member}`);
+    wellFormed(member !== memberOfAsset(asset), `member ${member} needs no consent to hold its own asset`);
+    const others = this.asset(asset).consents.members.filter((named) => named.member !== member);
+    this.#changeConsents(asset, { members: consent === 'unset' ? others : [...others, { member, consent }] });
+  }
+
+  #changeConsents(id: AssetId, change: Partial<Asset['consents']>): void {
+    const asset = this.asset(id);
+    this.account(asset.issuer);
+    this.#defined.set(id, { ...asset, consents: { ...asset.consents, ...change } });
   }
 }

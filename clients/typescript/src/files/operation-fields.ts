@@ -7,8 +7,8 @@ import type { Operation } from '../ledger/operation.ts';
 export function operationFields(operation: Operation): JsonObject {
   switch (operation.type) {
     case 'define-asset': {
-      const { goods, ...rest } = operation;
-      return { ...rest, ...goodsFields(goods) };
+      const { goods, restricted, ...rest } = operation;
+      return { ...rest, ...goodsFields(goods), ...(restricted && { restricted }) };
     }
     case 'open-account':
     case 'rekey':
@@ -17,12 +17,20 @@ export function operationFields(operation: Operation): JsonObject {
       const { expiresMillis, ...rest } = operation;
       return expiresMillis === 0n ? rest : { ...rest, expires: instant(expiresMillis) };
     }
+    case 'return': {
+      const { evidence: _, ...rest } = operation;
+      return rest;
+    }
     case 'transfer':
     case 'issue':
     case 'redeem':
     case 'set-status':
     case 'post-hold':
     case 'release-hold':
+    case 'set-restricted':
+    case 'set-member-consent':
+    case 'set-account-consent':
+    case 'set-issuer-freeze':
       return operation;
   }
 }

@@ -5,7 +5,7 @@ import { decode, i32, list, optional, struct } from '../codec/layout.ts';
 import { ZERO_HASH } from '../crypto/hash.ts';
 import { holds, wellFormed } from '../errors.ts';
 import { formatAmount } from '../ledger/asset.ts';
-import { Entry, entryHash } from '../ledger/entry.ts';
+import { Entry, entryHash, linkOf } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { isSameKey } from '../ledger/id.ts';
 import type { Account } from '../ledger/records.ts';
@@ -103,6 +103,7 @@ function fields(
     asset: account.asset,
     reference,
     entries: entries.map((entry) => ({
+      ...linkOf(entry),
       kind: entry.kind,
       counterparty: entry.counterparty,
       amount: formatAmount(entry.amount, scale),

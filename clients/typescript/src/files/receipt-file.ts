@@ -69,6 +69,10 @@ function cautionOn(outcome: Outcome, origin: bigint): { caution?: string } {
   switch (outcome) {
     case 'settled':
       return {};
+    case 'ticket-used':
+    case 'bad-ticket':
+    case 'tickets-full':
+      return { caution: 'This is not the outcome of the draft. Another of its bodies may have gone through.' };
     case 'conflict':
       return notOfTheId('Another body had used the id');
     case 'key-taken':

@@ -4,7 +4,7 @@ import { type JsonObject, objectIn, printJson, textIn } from '../codec/json.ts';
 import { decode, encode, type Layout, rest } from '../codec/layout.ts';
 import { holds, wellFormed } from '../errors.ts';
 import { formatAmount } from '../ledger/asset.ts';
-import { Entry } from '../ledger/entry.ts';
+import { Entry, linkOf } from '../ledger/entry.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { Handover } from '../ledger/handover.ts';
 import { checkStatement, type Position, type Statement, StatementProof, sealsOf } from '../proof/statement.ts';
@@ -170,5 +170,6 @@ function entryFields(entry: Entry, scale: number): JsonObject {
     body_hash: entry.transaction.bodyHash,
     step: BigInt(entry.step),
     reference: entry.reference,
+    ...linkOf(entry),
   };
 }

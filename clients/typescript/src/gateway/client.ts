@@ -1,34 +1,50 @@
-import { fromHex, toBase64 } from '../codec/bytes.ts';
+import { fromHex, type Hex, toBase64 } from '../codec/bytes.ts';
 import { instant } from '../codec/instant.ts';
 import { printJson } from '../codec/json.ts';
-import { encode, i64 } from '../codec/layout.ts';
+import { decode, encode, i64 } from '../codec/layout.ts';
 import { holds, isVerdict, NoAnswerError, ProofError, wellFormed } from '../errors.ts';
 import { checkPayment, type PaymentFile, sealsOfPayment } from '../files/payment-file.ts';
-import { type AssetId, formatAmount } from '../ledger/asset.ts';
+import { AssetId, formatAmount } from '../ledger/asset.ts';
 import { type Entry, entryHash } from '../ledger/entry.ts';
 import type { Epoch } from '../ledger/epoch.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import { TransactionKey, windowOf } from '../ledger/id.ts';
 import type { HoldId } from '../ledger/operation.ts';
-import { type Account, type Asset, emptyBook, type Hold, type MemberBook, RecordKey } from '../ledger/records.ts';
+import {
+  type Account,
+  type Asset,
+  emptyBook,
+  type Hold,
+  type MemberBook,
+  RecordKey,
+  type TicketUse,
+} from '../ledger/records.ts';
 import type { Transaction } from '../ledger/transaction.ts';
-import type { FeedPage } from '../proof/feed.ts';
-import { type Reading, verifyFeedPage, verifyRecord } from '../proof/offline.ts';
+import { type AssetEntry, type AssetFeedPage, placeOf } from '../proof/asset-feed.ts';
+import { type FeedPage, FeedProof } from '../proof/feed.ts';
+import type { Listed, ListPage, Selection } from '../proof/list.ts';
+import { type Reading, verifyAssetFeedPage, verifyFeedPage, verifyListPage, verifyRecord } from '../proof/offline.ts';
+import { type Return, returnOfFirst } from '../proof/return.ts';
 import { isHistoric } from '../proof/seal.ts';
 import type { Statement } from '../proof/statement.ts';
 import { type Answer, answerIn, requirePresent } from './answer.ts';
 import { Floor, type FloorStore } from './floor.ts';
+import { entriesOf } from './follow.ts';
 import { askAcrossEpochs, fetchHandovers } from './handovers.ts';
 import { type KeyedAnswer, keyedAnswerIn, type TransferOrder } from './keyed-transfer.ts';
-import { isWorthRetrying, Link, pause, proofIn, type Question, type Reply } from './link.ts';
+import { Link, proofIn, type Question, type Reply } from './link.ts';
+import { type PageOptions, pathOfList } from './list-path.ts';
 import { MAX_SEAL_AGE_MILLIS, OrderersTime } from './orderers-time.ts';
 import { type Period, statementIn } from './statement-reply.ts';
 
 const USUAL_TIMEOUT_MILLIS = 30_000;
 /** A gateway sends at most 25,000 entries, of about a kilobyte each. */
 const MAX_STATEMENT_BYTES = 48 * 2 ** 20;
+/** A page never splits a block, and so may have 131,072 entries. */
+const MAX_STATEMENT_PAGE_BYTES = 256 * 2 ** 20;
+/** A page of an asset's feed has at most 13,500 entries, and a proof of 5 MB. */
+const MAX_ASSET_PAGE_BYTES = 24 * 2 ** 20;
 const MAX_PAYERS_KEPT = 100_000;
-const QUIET_FEED_PAUSE_MILLIS = 100;
 
 export interface ClientOptions {
   readonly genesis: Genesis;
@@ -72,6 +88,7 @@ export class GranaryClient {
   readonly #now: () => number;
   readonly #orderersTime: OrderersTime;
   readonly #payers = new Map<bigint, Payer>();
+  readonly #scales = new Map<AssetId, { scale: number; readIn: Epoch }>();
   #member: number | undefined;
   #mayLackHandover = false;
 
@@ -165,6 +182,11 @@ export class GranaryClient {
     return this.#record({ type: 'hold', id }, `hold ${id}`, `/v1/holds/${id}`, options);
   }
 
+  /** Which transaction has used a draft's ticket. It is forgotten after the deadline, so ask `draftOutcome` instead. */
+  ticket(name: Hex, options?: CallOptions): Promise<Reading<TicketUse | undefined>> {
+    return this.#record({ type: 'ticket', name }, `ticket ${name}`, `/v1/tickets/${name}`, options);
+  }
+
   /** How long a member's feed is, how many accounts and holds it has, and its highest account (see `nextAccount`). */
   async book(member: number, options?: CallOptions): Promise<Reading<MemberBook>> {
     const read = await this.#record({ type: 'book', member }, `member ${member}`, `/v1/members/${member}`, options);
@@ -181,29 +203,66 @@ export class GranaryClient {
    * A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`.
    * It throws a RangeError if a handover rules out an entry before its cursor, since another then takes that number.
    */
-  async *follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
+  follow(member: number, cursor: number, options?: CallOptions): AsyncGenerator<Entry, void> {
     let last: Entry | undefined;
     let readIn = this.genesis.epoch;
-    for (let next = cursor > 0 ? cursor - 1 : cursor; !options?.signal?.aborted; ) {
-      try {
-        const { epoch } = this.genesis;
-        const { value: page } = await this.feed(member, next, options);
-        if (last && readIn !== this.genesis.epoch) {
-          const [again] = (await this.feed(member, last.sequence, options)).value.entries;
-          if (!again || entryHash(again) !== entryHash(last))
-            throw new RangeError(
-              `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`,
-            );
-        }
-        readIn = epoch;
-        last = page.entries.at(-1) ?? last;
-        next = page.nextCursor;
-        yield* page.entries.filter(({ sequence }) => sequence >= cursor);
-        if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
-      } catch (error) {
-        if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;
+    const pageAt = async (next: number) => {
+      const { epoch } = this.genesis;
+      const { value: page } = await this.feed(member, next, options);
+      if (last && readIn !== this.genesis.epoch) {
+        const [again] = (await this.feed(member, last.sequence, options)).value.entries;
+        if (!again || entryHash(again) !== entryHash(last))
+          throw new RangeError(
+            `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`,
+          );
       }
-    }
+      readIn = epoch;
+      last = page.entries.at(-1) ?? last;
+      return { ...page, entries: page.entries.filter(({ sequence }) => sequence >= cursor) };
+    };
+    return entriesOf(pageAt, cursor > 0 ? cursor - 1 : cursor, options?.signal);
+  }
+
+  /** An asset's entries at all members, from about 8,000 of the ledger's. The cursor is '0' at first, or any height. */
+  async assetFeed(asset: AssetId, cursor: string, options?: CallOptions): Promise<Reading<AssetFeedPage>> {
+    encode(AssetId, asset);
+    placeOf(cursor);
+    const believe = byProof((proof) => verifyAssetFeedPage(this.genesis, asset, cursor, proof));
+    const path = `/v1/assets/${asset}/entries?proofs=true&cursor=${cursor}`;
+    return this.#read(`the feed of ${asset}`, path, unlessProblem(believe), options, MAX_ASSET_PAGE_BYTES);
+  }
+
+  /**
+   * An asset's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `nextCursor`.
+   * It throws a RangeError if a handover rules out a block that it has passed, since another then takes that height.
+   */
+  followAsset(asset: AssetId, cursor: string, options?: CallOptions): AsyncGenerator<AssetEntry, void> {
+    let passed = { epoch: this.genesis.epoch.number, height: 0 };
+    const pageAt = async (next: string) => {
+      const { value: page, height } = await this.assetFeed(asset, next, options);
+      const epoch = this.genesis.epoch.number;
+      const kept = passed.epoch < epoch ? this.genesis.epochAt(passed.epoch + 1).opening.height : passed.height;
+      if (kept < passed.height) throw new RangeError(`a handover has ruled out the blocks after height ${kept}`);
+      const place = placeOf(page.nextCursor);
+      passed = { epoch, height: Math.min(height, place.index > 0 ? place.height : place.height - 1) };
+      return page;
+    };
+    return entriesOf(pageAt, cursor, options?.signal);
+  }
+
+  /** A page of a member's accounts, an asset's holders or an account's holds, proven complete. */
+  async list<S extends Selection>(
+    selection: S,
+    page: PageOptions = {},
+    options?: CallOptions,
+  ): Promise<Reading<ListPage<Listed<S>>>> {
+    const floor = await this.#floor.height();
+    const believe = byProof((proof) => {
+      const read = verifyListPage(this.genesis, selection, page.cursor, proof);
+      requireAtFloor(read.value.floorHeight, floor);
+      return read;
+    });
+    return this.#read(`a list of ${selection.type}`, pathOfList(selection, page), unlessProblem(believe), options);
   }
 
   /**
@@ -218,13 +277,14 @@ export class GranaryClient {
     const asked = BigInt(number);
     const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: 'false' });
     if (period.toMillis !== undefined) query.set('to', instant(period.toMillis));
+    if (period.limit !== undefined) query.set('limit', `${period.limit}`);
     const believe = (reply: Reply) => statementIn(this.genesis, asked, period, reply);
     return this.#read(
       `account ${asked}'s statement`,
       `/v1/accounts/${asked}/statement?${query}`,
       believe,
       options,
-      MAX_STATEMENT_BYTES,
+      period.limit === undefined ? MAX_STATEMENT_BYTES : MAX_STATEMENT_PAGE_BYTES,
     );
   }
 
@@ -255,6 +315,19 @@ export class GranaryClient {
     // A later entry can prove the transaction's entries beside an account that was read before them.
     await this.#floor.raiseToProven(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
     return read;
+  }
+
+  /**
+   * The operation that pays back the payment which made an entry of the payee's: so many minor units of it, or else all.
+   * Sign it with the payee's keys, and submit it as any other.
+   */
+  async returnOf(
+    entry: Pick<Entry, 'account' | 'member' | 'sequence'>,
+    amount?: bigint,
+    options?: CallOptions,
+  ): Promise<Return> {
+    const { proof } = await this.feed(entry.member, entry.sequence, options);
+    return returnOfFirst(this.genesis, decode(FeedProof, proof), entry.account, amount);
   }
 
   #ask<T>(question: Question<T>, deadline: AbortSignal): Promise<T> {
@@ -333,11 +406,17 @@ export class GranaryClient {
     const readIn = this.genesis.epoch;
     if (known?.readIn === readIn && this.#member !== undefined) return known;
     const { value: account } = await this.account(number, options);
-    const asset = account && (await this.asset(account.asset, options)).value;
-    wellFormed(account !== undefined && asset !== undefined, `there is no account ${number}`);
-    if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
+    wellFormed(account !== undefined, `there is no account ${number}`);
+    const kept = this.#scales.get(account.asset);
+    const scale = kept?.readIn === readIn ? kept.scale : (await this.asset(account.asset, options)).value?.goods.scale;
+    wellFormed(scale !== undefined, `there is no asset ${account.asset}`);
+    if (this.#payers.size >= MAX_PAYERS_KEPT) {
+      this.#payers.clear();
+      this.#scales.clear();
+    }
+    const payer = { scale, keys: account.keys, readIn };
     this.#payers.set(number, payer);
+    this.#scales.set(account.asset, payer);
     return payer;
   }
 
@@ -398,7 +477,15 @@ function byProof<T>(verify: (proof: Uint8Array) => T): (reply: Reply) => T | und
   };
 }
 
-async function within<T>(options: CallOptions | undefined, run: (deadline: AbortSignal) => Promise<T>): Promise<T> {
+/** A problem's proof is of a record that is missing, and must not be taken for a false page. */
+function unlessProblem<T>(believe: (reply: Reply) => T | undefined): (reply: Reply) => T | undefined {
+  return (reply) => (reply.code === undefined ? believe(reply) : undefined);
+}
+
+export async function within<T>(
+  options: CallOptions | undefined,
+  run: (deadline: AbortSignal) => Promise<T>,
+): Promise<T> {
   const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
   const deadline = new AbortController();
   const end = () => deadline.abort();

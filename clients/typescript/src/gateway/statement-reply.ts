@@ -9,6 +9,11 @@ import { proofIn, type Reply } from './link.ts';
 export interface Period {
   readonly fromMillis?: number;
   readonly toMillis?: number;
+  /**
+   * Asks for only the period's latest part, with about so many entries (1 to 25,000). If the statement's `fromMillis` is
+   * later than this period's, it is the `toMillis` of the next page.
+   */
+  readonly limit?: number;
 }
 
 /** The reply is a statement file, or else a problem with the proof that there is no such account. */
@@ -24,7 +29,8 @@ export function statementIn(
   const toMillis = Math.min(period.toMillis ?? Number.POSITIVE_INFINITY, read.timeMillis + 1);
   const fromMillis = Math.min(period.fromMillis ?? 0, toMillis);
   holds(read.value.account.number === number, 'wrong-subject', 'the statement is of another account');
-  const isThePeriod = read.value.fromMillis === fromMillis && read.value.toMillis === toMillis;
+  const isPage = period.limit !== undefined && read.value.fromMillis > fromMillis && read.value.entries.length > 0;
+  const isThePeriod = (read.value.fromMillis === fromMillis || isPage) && read.value.toMillis === toMillis;
   holds(isThePeriod, 'wrong-subject', 'the statement is of another period');
   return read;
 }

@@ -76,7 +76,7 @@ class BoundedText {
   }
 
   whole(): string {
-    return UTF_8.decode(joined(this.#chunks));
+    return UTF_8.decode(this.#chunks.length === 1 ? this.#chunks[0] : joined(this.#chunks));
   }
 }
 

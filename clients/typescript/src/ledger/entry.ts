@@ -17,6 +17,11 @@ const Kind = oneOf('kind of entry', 0, [
   'thaw',
   'close',
   'rekey',
+  'issuer-freeze',
+  'issuer-thaw',
+  'consent-withdrawn',
+  'consent-given',
+  'return',
 ]);
 
 /**
@@ -44,6 +49,11 @@ export const Entry = struct({
   reference: Reference,
 });
 export type Entry = ValueOf<typeof Entry>;
+
+/** The link of a return to its payment, as ORIGIN.UUID.STEP. The ledger itself has put that at the start of the reference. */
+export function linkOf({ kind, reference }: Entry): { returns?: string } {
+  return kind === 'return' ? { returns: reference.replace(/ .*/s, '') } : {};
+}
 
 export function entryHash(entry: Entry): Hex {
   return hashOf('entry', Entry, entry);

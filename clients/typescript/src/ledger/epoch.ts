@@ -29,6 +29,7 @@ const STATEMENT_KINDS = {
   openingEcho: 15,
   adoption: 19,
   keyVoucher: 20,
+  list: 25,
 } as const;
 
 export type StatementKind = keyof typeof STATEMENT_KINDS;

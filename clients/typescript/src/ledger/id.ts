@@ -32,8 +32,13 @@ export function windowOf(id: TransactionId, timing: Timing): { opensMillis: numb
   return { opensMillis: timeMillis - timing.idSkewMillis, closesMillis: timeMillis + timing.idWindowMillis };
 }
 
+/** The id with the same random bits at another time. */
+export function withTime(id: TransactionId, timeMillis: number): TransactionId {
+  return withDashes(timeMillis.toString(16).padStart(12, '0') + id.replaceAll('-', '').slice(12));
+}
+
 function withDashes(digits: string): string {
-  return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, '$1-$2-$3-$4-');
+  return `${digits.slice(0, 8)}-${digits.slice(8, 12)}-${digits.slice(12, 16)}-${digits.slice(16, 20)}-${digits.slice(20)}`;
 }
 
 /** An id is unique only under its origin, and several bodies may claim it. */

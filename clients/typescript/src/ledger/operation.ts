@@ -1,6 +1,26 @@
-import { checked, converted, i64, list, oneOf, publicKey, struct, u8, union, type ValueOf } from '../codec/layout.ts';
+import {
+  bytes,
+  checked,
+  converted,
+  flag,
+  i64,
+  type Layout,
+  list,
+  mark,
+  oneOf,
+  publicKey,
+  signature,
+  struct,
+  u8,
+  u16,
+  union,
+  type ValueOf,
+} from '../codec/layout.ts';
+import { wellFormed } from '../errors.ts';
 import { AssetId, Goods } from './asset.ts';
+import { Claim } from './claim.ts';
 import { TransactionId } from './id.ts';
+import { Ticket } from './ticket.ts';
 
 /** Who can sign for an account: any `threshold` of these keys. */
 export const Keyring = checked(
@@ -14,28 +34,53 @@ export type Keyring = ValueOf<typeof Keyring>;
 export const AccountStatus = oneOf('status of an account', 0, ['open', 'frozen', 'closed']);
 export type AccountStatus = ValueOf<typeof AccountStatus>;
 
+/** What an issuer has said about a member as a whole. */
+export const Consent = oneOf('kind of consent', 0, ['unset', 'given', 'withdrawn']);
+export type Consent = ValueOf<typeof Consent>;
+
+export interface Definition {
+  readonly asset: AssetId;
+  /** Whether other members need the issuer's consent to hold it. By default a currency does, and grain does not. */
+  readonly restricted?: boolean;
+  readonly goods: Goods;
+  readonly issuer: bigint;
+}
+
+const Definition = converted(
+  struct({ asset: AssetId, restricted: mark(128), goods: Goods, issuer: i64 }),
+  (definition): Definition => definition,
+  (definition) => ({ ...definition, restricted: definition.restricted ?? definition.goods.type === 'currency' }),
+);
+
 /** `ORIGIN.UUID.STEP`: a hold is named after the operation that places it, so its name is known in advance. */
 export type HoldId = string;
+const StepName = converted(
+  struct({ origin: i64, id: TransactionId, step: u8 }),
+  (parts) => holdId(parts, parts.step),
+  (hold) => {
+    const [origin = '', id = '', step = ''] = hold.split('.');
+    return { origin: BigInt(origin), id, step: Number(step) };
+  },
+);
 export const HoldId = checked(
-  converted(
-    struct({ origin: i64, id: TransactionId, step: u8 }),
-    (parts) => holdId(parts, parts.step),
-    (hold) => {
-      const [origin = '', id = '', step = ''] = hold.split('.');
-      return { origin: BigInt(origin), id, step: Number(step) };
-    },
-  ),
+  StepName,
   (hold) => /^(0|[1-9]\d{0,18})\.[^.]+\.([12]?\d|3[01])$/.test(hold),
   'a hold is written ORIGIN.UUID.STEP',
 );
+
+const PaymentEvidence = struct({
+  paths: bytes(u16),
+  attested: bytes(u8),
+  witnesses: list(u8, struct({ key: publicKey, signature })),
+});
 
 /**
  * One step of a transaction; docs/ledger.md says who must sign each. Amounts are in minor units. Any numbers are well
  * formed here: the ledger refuses a bad amount or account, with a receipt.
  */
-export const OPERATIONS = {
+export const Step = union('operation', 1, {
   transfer: struct({ from: i64, to: i64, amount: i64 }),
-  'define-asset': struct({ asset: AssetId, goods: Goods, issuer: i64 }),
+  'define-asset': Definition,
   issue: struct({ asset: AssetId, to: i64, amount: i64 }),
   redeem: struct({ asset: AssetId, from: i64, amount: i64 }),
   'open-account': struct({ account: i64, asset: AssetId, keys: Keyring }),
@@ -45,9 +90,28 @@ export const OPERATIONS = {
   'place-hold': struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
   'post-hold': struct({ hold: HoldId, amount: i64 }),
   'release-hold': struct({ hold: HoldId }),
-};
-export const Operation = union('operation', 1, OPERATIONS);
-export type Operation = ValueOf<typeof Operation>;
+  claim: Claim,
+  'set-restricted': struct({ asset: AssetId, restricted: flag }),
+  'set-member-consent': struct({ asset: AssetId, member: u16, consent: Consent }),
+  'set-account-consent': struct({
+    asset: AssetId,
+    account: i64,
+    consent: oneOf('consent to an account', 1, ['given', 'withdrawn']),
+  }),
+  'set-issuer-freeze': struct({ asset: AssetId, account: i64, frozen: flag }),
+  ticket: Ticket,
+  // `client.returnOf` makes one. The `payment` is ORIGIN.UUID.STEP, and `sequence` is that of the entry by which `from` was paid.
+  return: struct({ from: i64, to: i64, amount: i64, payment: StepName, sequence: i64, evidence: PaymentEvidence }),
+});
+export type Operation = Exclude<ValueOf<typeof Step>, { type: 'claim' | 'ticket' }>;
+export const Operation: Layout<Operation> = converted(
+  Step,
+  (step) => {
+    wellFormed(step.type !== 'claim' && step.type !== 'ticket', 'unknown operation');
+    return step;
+  },
+  (operation) => operation,
+);
 
 /** The hold that a transaction places with its operation number `step`, counted from 0. */
 export function holdId(placing: { origin: bigint; id: TransactionId }, step: number): HoldId {

@@ -1,9 +1,12 @@
-/** What the register holds: accounts, assets, holds, and each member's book, catalogue and key logs. */
+/** What the register holds: accounts, assets, holds, and each member's book, catalogue, key logs and daily counters. */
 
 import type { Hex } from '../codec/bytes.ts';
 import {
+  checked,
   converted,
   count,
+  decode,
+  encode,
   flag,
   hash,
   i32,
@@ -11,8 +14,10 @@ import {
   i128,
   type Layout,
   list,
+  mark,
   oneOf,
   struct,
+  u8,
   u16,
   union,
   type ValueOf,
@@ -21,6 +26,7 @@ import { wellFormed } from '../errors.ts';
 import { AssetId, Goods } from './asset.ts';
 import { KeyLog } from './claim.ts';
 import type { Genesis } from './genesis.ts';
+import { TransactionKey } from './id.ts';
 import { AccountStatus, HoldId, Keyring, Operation } from './operation.ts';
 
 type PlaceHold = Extract<Operation, { type: 'place-hold' }>;
@@ -47,42 +53,121 @@ const Frontier: Layout<{ readonly size: number; readonly peaks: readonly Hex[] }
   },
 };
 
-export const RecordKey = union('kind of record', 1, {
-  account: struct({ number: i64 }),
-  asset: struct({ id: AssetId }),
-  hold: struct({ id: HoldId }),
-  book: struct({ member: u16 }),
-  catalogue: struct({ member: u16 }),
-  'key-log': struct({ member: u16, log: KeyLog }),
-});
-export type RecordKey = ValueOf<typeof RecordKey>;
+const FROZEN_BY_ISSUER = 4;
+const CONSENT_WITHDRAWN = 8;
 
-/** A record begins with the fields of its key, and so can be written as a `RecordKey` too. */
-export const RegisterRecord = union('kind of record', 1, {
-  account: struct({
+/** What the asset's issuer has set on an account shares one byte with the status that the account's member has set. */
+const AccountFields = converted(
+  struct({
     number: i64,
     member: u16,
     asset: AssetId,
-    status: AccountStatus,
+    status: u8,
     issuer: flag,
     keys: Keyring,
     balance: i64,
     held: i64,
     entries: hash,
   }),
-  asset: struct({ id: AssetId, goods: Goods, issuer: i64, issued: i128 }),
-  hold: struct({
-    id: HoldId,
-    bodyHash: hash,
-    terms: HoldTerms,
-    state: oneOf('state of a hold', 0, ['active', 'posted', 'released', 'expired']),
-    remaining: i64,
-    endedMillis: count,
+  (account) =>
+    ({
+      ...account,
+      status: decode(AccountStatus, Uint8Array.of(account.status & ~(FROZEN_BY_ISSUER | CONSENT_WITHDRAWN))),
+      frozenByIssuer: (account.status & FROZEN_BY_ISSUER) !== 0,
+      consentWithdrawn: (account.status & CONSENT_WITHDRAWN) !== 0,
+    }) as const,
+  (account) => ({
+    ...account,
+    status:
+      decode(u8, encode(AccountStatus, account.status)) |
+      (account.frozenByIssuer ? FROZEN_BY_ISSUER : 0) |
+      (account.consentWithdrawn ? CONSENT_WITHDRAWN : 0),
   }),
-  book: struct({ member: u16, entries: count, accounts: i32, holds: i32, highestAccount: i64 }),
-  catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
-  'key-log': struct({ member: u16, log: KeyLog, frontier: Frontier }),
+);
+
+const HasConsents = mark(128);
+const ListedConsents = struct({
+  restricted: flag,
+  members: checked(
+    list(u8, struct({ member: u16, consent: oneOf('kind of consent', 1, ['given', 'withdrawn']) })),
+    (all) => all.every(({ member }, index) => member > (all[index - 1]?.member ?? -1)),
+    "an asset's consents are out of order",
+  ),
 });
+
+/** Which members may hold an asset. One that is open to all has no bytes for it. */
+const Consents: typeof ListedConsents = {
+  read(input) {
+    if (!HasConsents.read(input)) return { restricted: false, members: [] };
+    const consents = ListedConsents.read(input);
+    wellFormed(consents.restricted || consents.members.length > 0, 'an open asset has no bytes for its consents');
+    return consents;
+  },
+  write(consents, output) {
+    const any = consents.restricted || consents.members.length > 0;
+    HasConsents.write(any, output);
+    if (any) ListedConsents.write(consents, output);
+  },
+};
+
+export const RecordKey = union(
+  'kind of record',
+  1,
+  {
+    account: struct({ number: i64 }),
+    asset: struct({ id: AssetId }),
+    hold: struct({ id: HoldId }),
+    book: struct({ member: u16 }),
+    catalogue: struct({ member: u16 }),
+    'key-log': struct({ member: u16, log: KeyLog }),
+    counters: struct({ member: u16, group: u8 }),
+    ticket: struct({ name: hash }),
+    returns: struct({ account: i64, sequence: count }),
+  },
+  { ticket: 8 },
+);
+export type RecordKey = ValueOf<typeof RecordKey>;
+
+/** A record begins with the fields of its key, and so can be written as a `RecordKey` too. */
+export const RegisterRecord = union(
+  'kind of record',
+  1,
+  {
+    account: AccountFields,
+    asset: struct({ id: AssetId, consents: Consents, goods: Goods, issuer: i64, issued: i128 }),
+    hold: struct({
+      id: HoldId,
+      bodyHash: hash,
+      terms: HoldTerms,
+      state: oneOf('state of a hold', 0, ['active', 'posted', 'released', 'expired']),
+      remaining: i64,
+      endedMillis: count,
+    }),
+    book: struct({ member: u16, entries: count, accounts: i32, holds: i32, highestAccount: i64 }),
+    catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
+    'key-log': struct({ member: u16, log: KeyLog, frontier: Frontier }),
+    counters: struct({
+      member: u16,
+      group: u8,
+      day: i32,
+      counters: checked(
+        list(u8, struct({ name: i64, total: i64 })),
+        (all) => all.length <= 32,
+        'a group has at most 32 counters',
+      ),
+    }),
+    ticket: struct({ name: hash, deadlineMillis: count, member: u16, user: TransactionKey }),
+    returns: struct({
+      account: i64,
+      sequence: count,
+      member: u16,
+      returned: i64,
+      closesAccount: flag,
+      closesMember: flag,
+    }),
+  },
+  { ticket: 8 },
+);
 export type RegisterRecord = ValueOf<typeof RegisterRecord>;
 
 export type RecordUnder<K extends RecordKey> = Extract<RegisterRecord, { type: K['type'] }>;
@@ -94,6 +179,7 @@ export type Asset = Extract<RegisterRecord, { type: 'asset' }>;
 export type Hold = Extract<RegisterRecord, { type: 'hold' }>;
 /** `entries` is the length of the member's feed. `accounts` and the active `holds` count against its limits in genesis. */
 export type MemberBook = Extract<RegisterRecord, { type: 'book' }>;
+export type TicketUse = Extract<RegisterRecord, { type: 'ticket' }>;
 export type Catalogue = Extract<RegisterRecord, { type: 'catalogue' }>;
 
 export function emptyBook(member: number): MemberBook {

@@ -16,23 +16,23 @@ import {
   struct,
   u8,
   u16,
-  union,
   type ValueOf,
 } from '../codec/layout.ts';
 import { type Signer, verifySignature } from '../crypto/ed25519.ts';
 import { hashOf } from '../crypto/hash.ts';
 import { MerkleTree, Path, rootFrom } from '../crypto/merkle.ts';
 import { holds, wellFormed } from '../errors.ts';
-import { Claim } from './claim.ts';
+import type { Claim } from './claim.ts';
 import type { Genesis } from './genesis.ts';
 import { newTransactionId, TransactionId, type TransactionKey } from './id.ts';
-import { OPERATIONS, type Operation, originOfMember } from './operation.ts';
+import { type Operation, originOfMember, Step } from './operation.ts';
 import { Reference } from './reference.ts';
+import type { Ticket } from './ticket.ts';
 
 const MAX_BYTES = 8192;
-const MAX_BODIES = 128;
+export const MAX_BODIES = 128;
 
-/** In its bytes, a body's claim is one more operation at the end. */
+/** In its bytes, a body's claim or ticket is one more operation at the end. */
 const BodyBytes = struct({
   networkTag: fixed(4),
   id: TransactionId,
@@ -42,7 +42,7 @@ const BodyBytes = struct({
     (keys) => keys.length >= 1 && keys.length <= 16 && new Set(keys).size === keys.length,
     'a transaction has 1 to 16 signers, all different',
   ),
-  steps: list(u8, union('operation', 1, { ...OPERATIONS, claim: Claim })),
+  steps: list(u8, Step),
   reference: Reference,
   memo: bytes(u16),
 });
@@ -51,24 +51,43 @@ const BodyBytes = struct({
 export type Body = Omit<ValueOf<typeof BodyBytes>, 'steps'> & {
   readonly operations: readonly Operation[];
   readonly claim?: Claim;
+  readonly ticket?: Ticket;
 };
 export const Body = checked(
   converted(
     BodyBytes,
     ({ steps, ...rest }): Body => {
-      const operations = steps.filter((step) => step.type !== 'claim');
+      const operations = steps.filter((step) => step.type !== 'claim' && step.type !== 'ticket');
       const last = steps.at(-1);
-      wellFormed(operations.length === steps.length - (last?.type === 'claim' ? 1 : 0), 'a claim must come last');
-      return { ...rest, operations, ...(last?.type === 'claim' && { claim: last }) };
+      wellFormed(
+        !steps.some((step) => step.type === 'return') || toUtf8(rest.reference).length <= 80,
+        "a return's reference has at most 80 bytes",
+      );
+      wellFormed(
+        operations.length === steps.length - (last?.type === 'claim' || last?.type === 'ticket' ? 1 : 0),
+        'a ticket or a claim must come last',
+      );
+      return {
+        ...rest,
+        operations,
+        ...(last?.type === 'claim' && { claim: last }),
+        ...(last?.type === 'ticket' && { ticket: last }),
+      };
     },
     (body) => ({
       ...body,
-      steps: [...body.operations, ...(body.claim ? [{ ...body.claim, type: 'claim' as const }] : [])],
+      steps: [
+        ...body.operations,
+        ...(body.claim ? [{ ...body.claim, type: 'claim' as const }] : []),
+        ...(body.ticket ? [{ ...body.ticket, type: 'ticket' as const }] : []),
+      ],
     }),
   ),
-  ({ operations, claim, origin }) =>
+  ({ operations, claim, ticket, origin }) =>
     operations.length <= 32 &&
-    (operations.length >= 1 || (claim !== undefined && origin === originOfMember(claim.member))),
+    (operations.length >= 1 ||
+      ticket !== undefined ||
+      (claim !== undefined && origin === originOfMember(claim.member))),
   'a transaction has 1 to 32 operations',
 );
 
@@ -104,6 +123,8 @@ export interface BodyParts {
   readonly memo?: string | Uint8Array;
   /** By default a new one, which may run from now. `newTransactionId(later)` sets the window ahead. */
   readonly id?: TransactionId;
+  /** Only for calling off a draft, as `cancelDraft` does. `Draft.until` gives a draft its own. */
+  readonly ticket?: Ticket;
 }
 
 export function newBody(genesis: Genesis, parts: BodyParts): Body {
@@ -149,6 +170,12 @@ export class Transaction {
     this.body.signers.forEach((signer, at) => {
       holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), 'bad-signature');
     });
+    for (const { evidence } of this.body.operations.filter((operation) => operation.type === 'return')) {
+      holds(
+        evidence.witnesses.every(({ key, signature }) => verifySignature(key, evidence.attested, signature)),
+        'bad-signature',
+      );
+    }
     const { claim } = this.body;
     const last = this.authorisations.at(-1);
     holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, 'claims'), 'bad-signature');

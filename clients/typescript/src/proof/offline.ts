@@ -1,9 +1,12 @@
 /** Checks of the `proof` that a gateway's answers carry. They know no floor and no clock: look at the reading's height. */
 import { fromBase64 } from '../codec/bytes.ts';
 import { decode } from '../codec/layout.ts';
+import type { AssetId } from '../ledger/asset.ts';
 import type { Genesis } from '../ledger/genesis.ts';
 import type { Account, RecordKey, RecordUnder } from '../ledger/records.ts';
+import { type AssetFeedPage, AssetFeedProof, checkAssetFeed } from './asset-feed.ts';
 import { checkFeed, type FeedPage, FeedProof } from './feed.ts';
+import { checkList, type Listed, type ListPage, ListProof, type Selection } from './list.ts';
 import { checkRecord, RecordProof } from './register.ts';
 import { isHistoric, type Seal } from './seal.ts';
 import { checkStatement, type Statement, StatementProof, sealsOf } from './statement.ts';
@@ -48,6 +51,29 @@ export function verifyFeedPage(
   const bytes = bytesOf(proof);
   const decoded = decode(FeedProof, bytes);
   return reading(genesis, checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes);
+}
+
+export function verifyAssetFeedPage(
+  genesis: Genesis,
+  asset: AssetId,
+  cursor: string,
+  proof: Uint8Array | string,
+): Reading<AssetFeedPage> {
+  const bytes = bytesOf(proof);
+  const decoded = decode(AssetFeedProof, bytes);
+  return reading(genesis, checkAssetFeed(genesis, asset, cursor, decoded), decoded.seal, bytes);
+}
+
+/** The page is complete as of its own `floorHeight`, which may be lower than the reading's height. */
+export function verifyListPage<S extends Selection>(
+  genesis: Genesis,
+  selection: S,
+  cursor: string | undefined,
+  proof: Uint8Array | string,
+): Reading<ListPage<Listed<S>>> {
+  const bytes = bytesOf(proof);
+  const decoded = decode(ListProof, bytes);
+  return reading(genesis, checkList(genesis, selection, cursor, decoded), decoded.seal, bytes);
 }
 
 /** Whose statement it is, and of what period, is for the caller to look at. */

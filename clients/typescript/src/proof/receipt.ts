@@ -8,32 +8,46 @@ import { isSameKey, TransactionKey, windowOf } from '../ledger/id.ts';
 import { checkBlock, checkSeal, epochOf, isAnachronism, ProvenBlock, Seal, type Trail } from './seal.ts';
 
 /** How a transaction ended. Every outcome is final, and all but the first are refusals that changed nothing. */
-export const Outcome = oneOf('outcome', 0, [
-  'settled',
-  'insufficient-funds',
-  'bad-amount',
-  'unknown-account',
-  'same-account',
-  'overflow',
-  'missing-signer',
-  'conflict',
-  'wrong-key',
-  'unknown-origin',
-  'wrong-asset',
-  'unknown-asset',
-  'not-issuer',
-  'account-frozen',
-  'account-closed',
-  'account-in-use',
-  'already-exists',
-  'not-permitted',
-  'unknown-hold',
-  'hold-spent',
-  'hold-expired',
-  'register-full',
-  'not-claimant',
-  'key-taken',
-]);
+export const Outcome = oneOf(
+  'outcome',
+  0,
+  [
+    'settled',
+    'insufficient-funds',
+    'bad-amount',
+    'unknown-account',
+    'same-account',
+    'overflow',
+    'missing-signer',
+    'conflict',
+    'wrong-key',
+    'unknown-origin',
+    'wrong-asset',
+    'unknown-asset',
+    'not-issuer',
+    'account-frozen',
+    'account-closed',
+    'account-in-use',
+    'already-exists',
+    'not-permitted',
+    'unknown-hold',
+    'hold-spent',
+    'hold-expired',
+    'register-full',
+    'not-claimant',
+    'key-taken',
+    'no-consent',
+    'frozen-by-issuer',
+    'over-limit',
+    'ticket-used',
+    'bad-ticket',
+    'tickets-full',
+    'unproven-payment',
+    'over-returned',
+    'payment-too-old',
+  ],
+  { 'ticket-used': 27 },
+);
 export type Outcome = ValueOf<typeof Outcome>;
 
 const LEAVE_THE_ID_UNUSED: readonly Outcome[] = [
@@ -47,6 +61,11 @@ const LEAVE_THE_ID_UNUSED: readonly Outcome[] = [
 /** Only a transaction that its origin has signed uses the id. */
 export function usesId(outcome: Outcome): boolean {
   return !LEAVE_THE_ID_UNUSED.includes(outcome);
+}
+
+/** Whether a transaction with this outcome has used its ticket, if it has one. */
+export function usesTicket(outcome: Outcome): boolean {
+  return ![...LEAVE_THE_ID_UNUSED, 'ticket-used', 'bad-ticket', 'tickets-full'].includes(outcome);
 }
 
 export const Result = struct({ key: TransactionKey, outcome: Outcome });

@@ -64,12 +64,12 @@ export function checkLeaves({ state }: Seal, { level, index, leaves, path }: Pro
 }
 
 /** Whether the key is the leaf's own, or lies in the gap after it. */
-function covers(leaf: RegisterLeaf, key: Hex): boolean {
+export function covers(leaf: RegisterLeaf, key: Hex): boolean {
   const [own, next] = [bytesOf(leaf.record), bytesOf(leaf.next)];
   return own < next ? own <= key && key < next : own <= key || key < next;
 }
 
 /** Keys sort as their bytes do, and so as these strings do. */
-function bytesOf(key: RecordKey): Hex {
+export function bytesOf(key: RecordKey): Hex {
   return toHex(encode(RecordKey, key));
 }

@@ -12,7 +12,9 @@ import {
   toHex,
   writeReceiptFile,
 } from '../../src/index.ts';
+import { AssetFeedProof } from '../../src/proof/asset-feed.ts';
 import { FeedProof } from '../../src/proof/feed.ts';
+import { ListProof } from '../../src/proof/list.ts';
 import { Receipt } from '../../src/proof/receipt.ts';
 import { RecordProof } from '../../src/proof/register.ts';
 import { StatementProof } from '../../src/proof/statement.ts';
@@ -143,6 +145,108 @@ test('a feed with a gap, or without its tail, is caught', async () => {
 
   await assert.rejects(toldBy(without(1)).feed(MEMBER, 0, PATIENTLY), caught('false-entries'));
   await assert.rejects(toldBy(without(-1)).feed(MEMBER, 0, PATIENTLY), caught('withheld-entries'));
+});
+
+test("an asset's feed is whole, and one that hides an entry, a block or an account is caught", async () => {
+  const told = (alter: (proof: AssetFeedProof) => AssetFeedProof) =>
+    toldBy(altering(AssetFeedProof, alter)).assetFeed('UNIT@0', `${earlier.height}`, PATIENTLY);
+
+  const { entries } = (await told((proof) => proof)).value;
+  assert.deepEqual(
+    entries.slice(0, 6).map(({ amount }) => amount),
+    [-1n, 1n, -2n, 2n, -3n, 3n],
+  );
+  const resumed = await honest.followAsset('UNIT@0', entries[0]?.nextCursor ?? '', PATIENTLY).next();
+  assert.deepEqual(resumed.value, entries[1]);
+  await assert.rejects(honest.assetFeed('NONE@0', '0', PATIENTLY), { name: 'NoAnswerError' });
+
+  const reordered = (proof: AssetFeedProof) => ({
+    ...proof,
+    slices: proof.slices.map((slice) => ({ ...slice, entries: slice.entries.toReversed() })),
+  });
+  await assert.rejects(told(reordered), caught('false-entries'));
+  await assert.rejects(
+    told((proof) => ({ ...proof, slices: proof.slices.slice(1) })),
+    caught('false-entries'),
+  );
+  await assert.rejects(
+    told((proof) => ({ ...proof, blocks: proof.blocks.slice(1), slices: proof.slices.slice(1) })),
+    caught('false-entries'),
+  );
+  await assert.rejects(
+    told((proof) => ({ ...proof, slices: proof.slices.slice(0, -1) })),
+    caught('withheld-entries'),
+  );
+  await assert.rejects(
+    told((proof) => ({ ...proof, holders: { ...proof.holders, keys: proof.holders.keys.slice(1) } })),
+    caught('bad-signature'),
+  );
+  const { holders } = decode(AssetFeedProof, (await honest.assetFeed('UNIT@0', '999999999', PATIENTLY)).proof);
+  await assert.rejects(
+    told((proof) => ({ ...proof, holders })),
+    caught('withheld-entries'),
+  );
+});
+
+test('a list comes in whole pages, and one that hides a record or was searched too early is caught', async () => {
+  const accounts = { type: 'accounts', member: MEMBER } as const;
+  const first = await honest.list(accounts, { limit: 3 }, PATIENTLY);
+  const rest = await honest.list(accounts, { cursor: first.value.nextCursor }, PATIENTLY);
+  assert.equal(rest.value.nextCursor, undefined);
+  assert.equal(
+    first.value.records.length + rest.value.records.length,
+    (await honest.book(MEMBER, PATIENTLY)).value.accounts,
+  );
+  const holders = await honest.list({ type: 'holders', asset: 'UNIT@0' }, { cursor: `${PAYER}`, limit: 2 }, PATIENTLY);
+  assert.deepEqual(
+    holders.value.records.map(({ number }) => number),
+    [PAYER, PAYEE],
+  );
+  const holds = await honest.list({ type: 'holds', account: PAYER, asPayer: true, asPayee: true }, {}, PATIENTLY);
+  assert.deepEqual(holds.value.records, []);
+
+  const { height } = await settle(honest, await payment(PAYER, PAYEE, 4n));
+  const told = async (alter: (proof: ListProof) => ListProof) => {
+    const client = toldBy(altering(ListProof, alter));
+    await client.raiseFloor(height);
+    return client.list(accounts, { limit: 3 }, PATIENTLY);
+  };
+  const stretchesOf = (proof: Uint8Array) => decode(ListProof, proof).stretches;
+  const withoutKey = (proof: ListProof) => ({
+    ...proof,
+    stretches: proof.stretches.map((stretch) => ({ ...stretch, keys: stretch.keys.slice(1) })),
+  });
+  await assert.rejects(told(withoutKey), caught('bad-signature'));
+  await assert.rejects(
+    told((proof) => ({ ...proof, leaves: proof.leaves.slice(1) })),
+    caught('bad-proof'),
+  );
+  await assert.rejects(
+    told((proof) => ({ ...proof, leaves: [], path: [] })),
+    caught('bad-proof'),
+  );
+  await assert.rejects(
+    told((proof) => ({ ...proof, stretches: stretchesOf(rest.proof) })),
+    caught('withheld-entries'),
+  );
+  await assert.rejects(
+    told((proof) => ({ ...proof, stretches: stretchesOf(first.proof) })),
+    caught('stale-read'),
+  );
+});
+
+test("a statement's pages join up to the whole", async () => {
+  const whole = (await honest.statement(PAYEE, {}, PATIENTLY)).value;
+  assert.ok(whole);
+  const pages = [];
+  for (let toMillis: number = whole.toMillis; toMillis > 0; ) {
+    const { value: page } = await honest.statement(PAYEE, { toMillis, limit: 2 }, PATIENTLY);
+    assert.ok(page);
+    pages.unshift(page.entries);
+    toMillis = page.fromMillis;
+  }
+  assert.ok(pages.length > 1);
+  assert.deepEqual(pages.flat(), whole.entries);
 });
 
 test('a statement that drops an entry, or is of a shorter period, is caught', async () => {

@@ -4,7 +4,9 @@ import { randomBytes } from 'node:crypto';
 import { test } from 'node:test';
 import { objectIn, parseJson, printJson } from '../../src/codec/json.ts';
 import {
+  cancelDraft,
   Draft,
+  draftOutcome,
   holdId,
   newBody,
   newTransactionId,
@@ -16,10 +18,12 @@ import {
   sign,
   signAll,
   signerFromSeed,
+  submitDraft,
   type Transaction,
   toBase64,
   verifyReceiptFile,
   verifyStatementFile,
+  writePaymentFile,
   writeReceiptFile,
   writeStatementFile,
 } from '../../src/index.ts';
@@ -104,7 +108,14 @@ test('a member defines assets, opens accounts and issues', async () => {
   ];
   await run(originOfMember(MEMBER), operations, member, issuer);
 
-  const issued = { type: 'asset', id: WHEAT, goods: wheat, issuer: ISSUER, issued: 5_000_000n };
+  const issued = {
+    type: 'asset',
+    id: WHEAT,
+    consents: { restricted: false, members: [] },
+    goods: wheat,
+    issuer: ISSUER,
+    issued: 5_000_000n,
+  };
   assert.deepEqual((await client.asset(WHEAT, PATIENTLY)).value, issued);
   assert.equal((await client.account(ISSUER, PATIENTLY)).value?.issuer, true);
 });
@@ -227,5 +238,109 @@ test("Java's statement files hold here, and ours hold there", async () => {
 
     assert.deepEqual(finding.genuine ? finding.value.closing : finding.reason, { balance: 605_985n, held: 0n });
     assert.match(await granary('verify', ours, '--genesis', GENESIS_FILE), /^Genuine/);
+  }
+});
+
+/** A swap that was drafted so long ago, and is signed by both after a trip through its file. */
+async function swap(agoMillis: number, deadlineMillis: number): Promise<Draft> {
+  const signers = [accountKey(101n), accountKey(102n)];
+  const body = newBody(genesis, {
+    id: newTransactionId(Date.now() - agoMillis),
+    origin: 101n,
+    signers: signers.map((key) => key.publicKey),
+    operations: [
+      { type: 'transfer', from: 101n, to: 102n, amount: 7n },
+      { type: 'transfer', from: 102n, to: 101n, amount: 2n },
+    ],
+  });
+  let draft = (await Draft.of(client, body, PATIENTLY)).until(deadlineMillis);
+  for (const signer of signers) draft = await Draft.parse(genesis, draft.toFile()).signedBy(signer);
+  return draft;
+}
+
+const HOUR = 3_600_000;
+
+test('a draft that was signed hours ago settles once, and Java tells it alike', async () => {
+  const before = (await client.account(102n, PATIENTLY)).value?.balance as bigint;
+  const draft = await swap(5 * HOUR, Date.now() + 5 * HOUR);
+  const sent = `{"draft": ${draft.toFile()}}`;
+  assert.ok((await post('/v1/drafts/explain', sent)).includes(plainWords(draft).window));
+  assert.equal((await draftOutcome(client, draft, PATIENTLY)).status, 'open');
+
+  assert.equal((await submitDraft(client, draft, PATIENTLY)).status, 'settled');
+  assert.match(await post('/v1/drafts/submit', sent), /"outcome":"settled"/);
+  const tooLate = await cancelDraft(client, draft, { origin: 102n, signers: [accountKey(102n)] }, PATIENTLY);
+  assert.equal(tooLate.status, 'settled');
+  assert.equal((await client.account(102n, PATIENTLY)).value?.balance, before + 5n);
+});
+
+test('a party calls a draft off, a stranger cannot, and one that is left alone expires', async () => {
+  const draft = await swap(0, Date.now() + HOUR);
+  const stranger = await cancelDraft(client, draft, { origin: 103n, signers: [accountKey(103n)] }, PATIENTLY);
+  assert.equal(stranger.status === 'open' && stranger.obstacle, 'bad-ticket');
+  const party = await cancelDraft(client, draft, { origin: 102n, signers: [accountKey(102n)] }, PATIENTLY);
+  assert.equal(party.status, 'cancelled');
+  assert.equal((await submitDraft(client, draft, PATIENTLY)).status, 'cancelled');
+
+  assert.equal((await submitDraft(client, await swap(10 * HOUR, Date.now() - 60_000), PATIENTLY)).status, 'expired');
+  await assert.rejects(swap(0, Date.now() + 11 * HOUR), /deadline is at most/);
+});
+
+test('an issuer consents to an account, freezes it and withdraws consent, in the words that Java uses', async () => {
+  const other = MEMBER + 1;
+  const account = genesis.epoch.numbering.nextAfter(other, 30_000_000n);
+  const opening: Operation = { type: 'open-account', account, asset: USD, keys: keyring(1, buyer) };
+  const alone = await sign(genesis, { origin: originOfMember(other), operations: [opening] }, memberKey(other));
+  assert.equal(outcomeOf(await client.submit(alone, PATIENTLY)), 'no-consent');
+
+  const operations: Operation[] = [
+    opening,
+    { type: 'set-issuer-freeze', asset: USD, account, frozen: true },
+    { type: 'set-account-consent', asset: USD, account, consent: 'withdrawn' },
+    { type: 'set-member-consent', asset: USD, member: other, consent: 'withdrawn' },
+    { type: 'set-restricted', asset: USD, restricted: false },
+    {
+      type: 'define-asset',
+      asset: `EUR@${MEMBER}`,
+      goods: { type: 'currency', name: 'euro', scale: 2 },
+      issuer: ISSUER,
+    },
+  ];
+  const parties = [memberKey(other), issuer, member];
+  const body = newBody(genesis, { origin: ISSUER, signers: parties.map((key) => key.publicKey), operations });
+  let draft = await Draft.of(client, body, PATIENTLY);
+  for (const party of parties) draft = await draft.signedBy(party);
+  const { text } = JSON.parse(await post('/v1/drafts/explain', `{"draft": ${draft.toFile()}}`));
+  for (const sentence of plainWords(draft).operations)
+    assert.ok(text.replace(/\s+/g, ' ').includes(sentence), sentence);
+  const { receipt } = await settle(client, draft.transaction());
+
+  const { status, frozenByIssuer, consentWithdrawn } = (await client.account(account, PATIENTLY)).value ?? {};
+  assert.deepEqual([status, frozenByIssuer, consentWithdrawn], ['open', true, true]);
+  assert.deepEqual((await client.asset(USD, PATIENTLY)).value?.consents, {
+    restricted: false,
+    members: [{ member: other, consent: 'withdrawn' }],
+  });
+  const receiptFile = await fileWith('issuer-receipt.json', writeReceiptFile(genesis, draft.transaction(), receipt));
+  assert.match(await granary('verify', receiptFile, '--genesis', GENESIS_FILE), /^Genuine/);
+});
+
+test('a payment is returned in parts but not beyond, and Java reads the link in our statement and receipt', async () => {
+  const paid = await run(104n, [{ type: 'transfer', from: 104n, to: 105n, amount: 9n }], accountKey(104n));
+  const entry = (await client.statement(105n, {}, PATIENTLY)).value?.entries.at(-1);
+  assert.ok(entry);
+
+  await run(105n, [await client.returnOf(entry, 4n, PATIENTLY)], accountKey(105n));
+  const operations = [await client.returnOf(entry, undefined, PATIENTLY)];
+  const whole = await sign(genesis, { origin: 105n, operations }, accountKey(105n));
+  assert.equal(outcomeOf(await client.submit(whole, PATIENTLY)), 'over-returned');
+
+  const { value, proof } = await client.statement(104n, {}, PATIENTLY);
+  const back = value?.entries.at(-1);
+  assert.ok(back);
+  const receipt = writePaymentFile(genesis, (await client.receipt(back, PATIENTLY)).proof);
+  for (const file of [writeStatementFile(genesis, proof, 'json'), receipt]) {
+    assert.ok(file.includes(`"returns": "104.${paid.key.id}.0"`));
+    assert.match(await granary('verify', await fileWith('returned.json', file), '--genesis', GENESIS_FILE), /^Genuine/);
   }
 });

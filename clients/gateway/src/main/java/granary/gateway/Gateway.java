@@ -14,14 +14,17 @@ import granary.gateway.access.RevocationKeeper;
 import granary.gateway.access.Revocations;
 import granary.gateway.api.AboutRoutes;
 import granary.gateway.api.AccountCache;
+import granary.gateway.api.AssetFeedRoutes;
 import granary.gateway.api.AssetScaleCache;
 import granary.gateway.api.CorrespondentRoutes;
+import granary.gateway.api.DraftOutcomeRoutes;
 import granary.gateway.api.DraftRoutes;
 import granary.gateway.api.FreshReads;
 import granary.gateway.api.GatewayReadiness;
 import granary.gateway.api.GatewayServices;
 import granary.gateway.api.HistoryRoutes;
 import granary.gateway.api.KeyRoutes;
+import granary.gateway.api.ListRoutes;
 import granary.gateway.api.OutcomeLookups;
 import granary.gateway.api.PaymentFileRoutes;
 import granary.gateway.api.PaymentRoutes;
@@ -31,6 +34,7 @@ import granary.gateway.api.RunRoutes;
 import granary.gateway.api.SigningProbe;
 import granary.gateway.api.StateRoutes;
 import granary.gateway.api.StorageProbe;
+import granary.gateway.api.TokenRoutes;
 import granary.gateway.api.TransactionRoutes;
 import granary.gateway.console.ConsoleRoutes;
 import granary.gateway.http.ConnectionTable;
@@ -255,10 +259,14 @@ public final class Gateway implements AutoCloseable {
                         credentials.routes(),
                         new FileLog(keys.of(KeyLog.FILES))),
                 new DraftRoutes(services, credentials.wallet()),
+                new DraftOutcomeRoutes(services, credentials.wallet()),
                 new TransactionRoutes(services),
                 new RunRoutes(services),
+                new TokenRoutes(services),
                 new ConsoleRoutes(services),
                 new StateRoutes(services, scales),
+                new ListRoutes(services, scales),
+                new AssetFeedRoutes(services),
                 new HistoryRoutes(services, scales, ibans));
     }
 

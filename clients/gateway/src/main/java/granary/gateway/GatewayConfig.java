@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
  * The settings in a gateway's TOML file. Every setting is optional, and so is the file.
  *
  * @param data the folder of the tokens, the access log and the cache of keys
+ * @param sharedTokens a read-only folder from which all replicas take their tokens, the operator's too
  * @param oldTokenMarks where release 0.2 kept its revocations
  * @param ibans the table of IBANs, which need not exist
  * @param withoutToken the permission of a caller who shows no token
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
 public record GatewayConfig(
         HostAndPort listen,
         Path data,
+        Optional<Path> sharedTokens,
         Path oldTokenMarks,
         Path ibans,
         Set<String> names,
@@ -42,6 +44,7 @@ public record GatewayConfig(
     private static final HostAndPort LOOPBACK = new HostAndPort("127.0.0.1", 7400);
     private static final TomlSettings.Key LISTEN = new TomlSettings.Key("listen", "\"" + LOOPBACK + "\"");
     private static final TomlSettings.Key DATA = new TomlSettings.Key("data", "\"gateway\"");
+    private static final TomlSettings.Key TOKENS = new TomlSettings.Key("tokens", "\"/etc/granary-tokens\"");
     private static final TomlSettings.Key NAMES = new TomlSettings.Key("names", "\"ledger.example.org\"");
     private static final TomlSettings.Key ORIGINS = new TomlSettings.Key("origins", "\"https://app.example.org\"");
     private static final TomlSettings.Key READING = new TomlSettings.Key("reading", "\"token\"");
@@ -63,6 +66,7 @@ public record GatewayConfig(
             return new GatewayConfig(
                     LOOPBACK,
                     usualData,
+                    Optional.empty(),
                     oldTokenMarks,
                     ibans,
                     Set.of(),
@@ -73,7 +77,8 @@ public record GatewayConfig(
                     List.of());
         }
         var settings = TomlSettings.read(
-                file, List.of(LISTEN, DATA, NAMES, ORIGINS, READING, CERTIFICATE, PRIVATE_KEY, PLAIN_HTTP, CONTACTS));
+                file,
+                List.of(LISTEN, DATA, TOKENS, NAMES, ORIGINS, READING, CERTIFICATE, PRIVATE_KEY, PLAIN_HTTP, CONTACTS));
         Optional<Path> certificate = settings.text(CERTIFICATE).flatMap(settings.checking(CERTIFICATE, dir::resolve));
         Optional<Path> key = settings.text(PRIVATE_KEY).flatMap(settings.checking(PRIVATE_KEY, dir::resolve));
         var config = new GatewayConfig(
@@ -83,6 +88,7 @@ public record GatewayConfig(
                 settings.text(DATA)
                         .flatMap(settings.checking(DATA, path -> existing(dir.resolve(path))))
                         .orElse(usualData),
+                settings.text(TOKENS).flatMap(settings.checking(TOKENS, path -> existing(dir.resolve(path)))),
                 oldTokenMarks,
                 ibans,
                 words(settings.text(NAMES)),
@@ -114,7 +120,17 @@ public record GatewayConfig(
 
     public GatewayConfig listeningAt(HostAndPort address) {
         return new GatewayConfig(
-                address, data, oldTokenMarks, ibans, names, origins, withoutToken, tls, behindProxy, contacts);
+                address,
+                data,
+                sharedTokens,
+                oldTokenMarks,
+                ibans,
+                names,
+                origins,
+                withoutToken,
+                tls,
+                behindProxy,
+                contacts);
     }
 
     public String scheme() {
@@ -123,11 +139,11 @@ public record GatewayConfig(
 
     /** Returns the file with the operator's own token, which has no limits. */
     public Path tokenFile() {
-        return data.resolve("token");
+        return sharedTokens.orElse(data).resolve("token");
     }
 
     public TokenStore tokens() {
-        return new TokenStore(data.resolve("tokens"));
+        return new TokenStore(data.resolve("tokens"), sharedTokens);
     }
 
     /** Returns where release 0.2 kept its journal of bank files. */

@@ -50,10 +50,15 @@ class GatewayAccessTest extends SilentLedgerFixture {
                 .map(right -> right == Permission.NONE ? "" : create(right.toString(), TokenGrant.unlimited(right)))
                 .toList();
         described().forEach((route, operation) -> {
-            String needed = operation.at("/security/0/token/0").asString("none");
-            boolean enough = false;
+            List<String> anyOf = operation.get("security").findValues("token").stream()
+                    .map(rights -> rights.get(0).stringValue())
+                    .toList();
             for (Permission right : Permission.values()) {
-                enough |= right.toString().equals(needed);
+                boolean enough = anyOf.isEmpty()
+                        || right == Permission.SIGN
+                        || anyOf.contains(right.toString())
+                        || (anyOf.contains("read") && right != Permission.NONE)
+                        || (anyOf.contains("send") && right.signs());
                 // No route knows this parameter, so whoever is let in is told so at once.
                 assertThat(code(send(to(route, "?x=1", tokens.get(right.ordinal())))))
                         .as("%s with the right %s", route, right)
@@ -68,7 +73,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
 
     @Test
     void aTokenForOneAccountIsRefusedByEveryRouteThatWouldShowAnother() {
-        String token = create("customer", new TokenGrant(Permission.READ, Set.of(7L), Map.of()));
+        String token = create("customer", new TokenGrant(Set.of(Permission.READ), Set.of(7L), Map.of(), Map.of()));
         var served = new TreeSet<String>();
         described().forEach((route, operation) -> {
             boolean waits = operation.path("parameters").toString().contains("parameters/wait");
@@ -85,12 +90,14 @@ class GatewayAccessTest extends SilentLedgerFixture {
                         "handovers",
                         "tip",
                         "errors",
+                        "token",
                         "assets",
                         "assets/{id}",
                         "holds/{id}",
                         "keys",
                         "keys/{key}",
                         "members/{member}",
+                        "tickets/{name}",
                         "payment-files/{message_id}",
                         "transactions/{origin}/{id}/{bodyHash}");
         assertThat(code(send(with(token, "/v1/accounts/7?wait=1")))).isEqualTo("unanswered");
@@ -106,7 +113,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
     @Test
     void aTokenEndsWhenItIsRevokedOrExpiresOrItsFileIsDamagedAndItsNameIsNotUsedAgain() throws IOException {
         String revoked = create("revoked", TokenGrant.unlimited(Permission.READ));
-        String damaged = create("damaged", new TokenGrant(Permission.READ, Set.of(0L), Map.of()));
+        String damaged = create("damaged", new TokenGrant(Set.of(Permission.READ), Set.of(0L), Map.of(), Map.of()));
         String kept = config.tokens()
                 .create(
                         "kept",

@@ -47,7 +47,7 @@ class GatewayTest extends SilentLedgerFixture {
     void exactlyTheRoutesDescribedAsSigningNeedATokenWhenReadingIsOpen() {
         described().forEach((route, operation) -> {
             if (route.startsWith("POST ")) {
-                boolean signs = operation.at("/security/0/token/0").asString("").matches("sign|route");
+                boolean signs = operation.at("/security/0/token/0").asString("").matches("pay|route");
                 for (String wrong : List.of("", "Bearer ", "Bearer " + token().substring(1), "Basic " + token())) {
                     var answer = send(post(route.substring(5), "{}").header("Authorization", wrong));
                     assertThat(answer.statusCode()).as(route).isEqualTo(signs ? 401 : 400);

@@ -6,6 +6,7 @@ import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
+import granary.client.answer.StatementSize;
 import granary.client.outcome.LapsedTransactions;
 import granary.client.outcome.OutcomeResolver;
 import granary.client.outcome.TransactionWatcher;
@@ -18,9 +19,11 @@ import granary.client.peer.LinkProbe;
 import granary.client.peer.PeerHealth;
 import granary.client.peer.ResponseVerifier;
 import granary.client.peer.WatchCounter;
+import granary.client.read.AttestedKeysReader;
 import granary.client.read.FeedPageReader;
 import granary.client.read.IndexerClient;
 import granary.client.read.KeyLogReader;
+import granary.client.read.ListReader;
 import granary.client.read.PresentHeight;
 import granary.client.read.RangeQuery;
 import granary.client.read.RecordReader;
@@ -39,6 +42,8 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.list.ListPage;
+import granary.protocol.list.ListQuery;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ClientMessage;
 import granary.protocol.message.Message;
@@ -54,7 +59,10 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
+import granary.protocol.statement.AssetFeedPage;
+import granary.protocol.statement.EntryPlace;
 import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
@@ -71,7 +79,7 @@ import java.util.function.Predicate;
  */
 public final class ClientMachine implements Machine {
     /**
-     * Requests for key logs are numbered from here, apart from those for entries. Every executor has the key logs, and
+     * Requests for key logs and lists' records are numbered from here, apart from those for entries. Every executor has those, and
      * only some have the index, so each has its own failover and request numbers.
      */
     private static final long FIRST_KEY_LOG_REQUEST = 1L << 48;
@@ -115,6 +123,8 @@ public final class ClientMachine implements Machine {
     private StatementAssembler statements;
     private VerifiedReader reads;
     private RefusalReader refusals;
+    private AttestedKeysReader attestedKeys;
+    private ListReader lists;
     private PresentHeight present;
 
     /** @param memberKey the present client key of the member. It signs the headers of the member's own batches */
@@ -192,6 +202,8 @@ public final class ClientMachine implements Machine {
         present = new PresentHeight(epoch, host.clock(), host.network(), floor, reads::fetchSeal);
         earlier.ifPresent(present::succeed);
         refusals = new RefusalReader(epoch, host);
+        attestedKeys = new AttestedKeysReader(verifier, host, responseVerifier, peerHealth);
+        lists = new ListReader(verifier, host, responseVerifier, floor, attestedKeys, keyLogServers, indexers);
         statements = new StatementAssembler(verifier, host.clock(), responseVerifier, indexers, lookups);
         epochCheck = new EpochCheck(verifier, host, responseVerifier, peerHealth, ledger);
         calls.enter(epoch, epochCheck, floor);
@@ -272,6 +284,21 @@ public final class ClientMachine implements Machine {
         calls.confirmEpoch(nowMillis + CLOCKS_APART_MILLIS, timeoutMillis, answer);
     }
 
+    /** Serves {@link GranaryClient#list}. */
+    public void list(ListQuery first, long timeoutMillis, Consumer<Optional<ListPage>> answer) {
+        calls.read(timeoutMillis, answer, (millis, done) -> lists.page(first, millis, done));
+    }
+
+    /** Serves {@link GranaryClient#assetFeed}. */
+    public void assetFeed(
+            AssetId asset,
+            EntryPlace cursor,
+            long waitMillis,
+            long timeoutMillis,
+            Consumer<Optional<AssetFeedPage>> answer) {
+        calls.read(timeoutMillis, answer, (millis, done) -> lists.assetFeed(asset, cursor, waitMillis, millis, done));
+    }
+
     /** Serves {@link GranaryClient#refusals}. */
     public void refusals(RefusalQuery query, long timeoutMillis, Consumer<Optional<RefusalPage>> answer) {
         calls.read(timeoutMillis, answer, (millis, done) -> refusals.page(query, millis, done));
@@ -280,21 +307,21 @@ public final class ClientMachine implements Machine {
     /** Serves {@link GranaryClient#statement}. */
     public void statement(
             long account, long fromMillis, long toMillis, long timeoutMillis, Consumer<StatementAnswer> answer) {
-        statement(account, fromMillis, toMillis, Integer.MAX_VALUE, timeoutMillis, answer);
+        statement(account, fromMillis, toMillis, StatementSize.whole(Integer.MAX_VALUE), timeoutMillis, answer);
     }
 
-    void statement(
+    public void statement(
             long account,
             long fromMillis,
             long toMillis,
-            int maxEntries,
+            StatementSize size,
             long timeoutMillis,
             Consumer<StatementAnswer> answer) {
         calls.make(
                 timeoutMillis,
                 new StatementAnswer.Unanswered(),
                 answer,
-                (millis, done) -> statements.fetch(account, fromMillis, toMillis, maxEntries, millis, done));
+                (millis, done) -> statements.fetch(account, fromMillis, toMillis, size, millis, done));
     }
 
     /** Reads at or above the floor. The answer is empty if no executor proved one in time. */
@@ -370,6 +397,7 @@ public final class ClientMachine implements Machine {
             indexers.connected(node);
             keyLogServers.connected(node);
             refusals.connected(node);
+            attestedKeys.connected(node);
             present.connected(node);
         }
     }
@@ -427,6 +455,7 @@ public final class ClientMachine implements Machine {
             case ChainMessage.Tip tip when tip.nonce() == EpochCheck.NONCE -> epochCheck.reply(executor, tip);
             case ChainMessage.Tip tip when LinkProbe.isAnswer(tip) -> receiptWatcher.onProbeAnswer(executor, tip);
             case ChainMessage.Tip tip -> present.reply(executor, tip);
+            case ClientMessage.Listed reply -> attestedKeys.reply(executor, reply);
             case ClientMessage.Refusals reply -> refusals.reply(executor, reply);
             case ClientMessage.IndexReply reply ->
                 (reply.request() < FIRST_KEY_LOG_REQUEST ? indexers : keyLogServers).reply(executor, reply);

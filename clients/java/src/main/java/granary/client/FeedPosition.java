@@ -15,8 +15,12 @@ public final class FeedPosition {
     public static final class GivenUpException extends RuntimeException {
         private static final long serialVersionUID = 1L;
 
+        GivenUpException(String message) {
+            super(message);
+        }
+
         GivenUpException(long sequence) {
-            super(
+            this(
                     "a handover has ruled out entry %d of this feed, and perhaps earlier ones. Read it again from before them"
                             .formatted(sequence));
         }

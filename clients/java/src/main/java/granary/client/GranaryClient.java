@@ -6,6 +6,7 @@ import granary.client.answer.KeyLogReading;
 import granary.client.answer.RangeReading;
 import granary.client.answer.RecordReading;
 import granary.client.answer.StatementAnswer;
+import granary.client.answer.StatementSize;
 import granary.client.answer.WholeStateReading;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Epoch;
@@ -13,6 +14,9 @@ import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.ProtocolVersions;
 import granary.protocol.keys.KeyLog;
+import granary.protocol.list.ListPage;
+import granary.protocol.list.ListQuery;
+import granary.protocol.list.Selection;
 import granary.protocol.membership.Directory;
 import granary.protocol.message.ChainMessage.Tip;
 import granary.protocol.register.Asset;
@@ -25,6 +29,8 @@ import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.RefusalPage;
 import granary.protocol.state.RefusalQuery;
 import granary.protocol.statement.AccountStatement;
+import granary.protocol.statement.AssetFeedPage;
+import granary.protocol.statement.EntryPlace;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
@@ -277,6 +283,12 @@ public final class GranaryClient implements AutoCloseable {
      */
     public CompletableFuture<StatementAnswer> statement(
             long account, long fromMillis, long toMillis, int maxEntries, Duration timeout) {
+        return statement(account, fromMillis, toMillis, StatementSize.whole(maxEntries), timeout);
+    }
+
+    /** Does the same, or reads only the period's latest page if the size says so. */
+    public CompletableFuture<StatementAnswer> statement(
+            long account, long fromMillis, long toMillis, StatementSize size, Duration timeout) {
         if (fromMillis < 0 || fromMillis > toMillis) {
             throw new IllegalArgumentException("there is no period from " + fromMillis + " to " + toMillis);
         }
@@ -286,7 +298,7 @@ public final class GranaryClient implements AutoCloseable {
                         account,
                         fromMillis,
                         toMillis,
-                        maxEntries,
+                        size,
                         millis,
                         found -> answer.accept(
                                 Optional.of(found).filter(some -> !(some instanceof StatementAnswer.Unanswered)))));
@@ -304,6 +316,31 @@ public final class GranaryClient implements AutoCloseable {
         var key = new RecordKey.OfKeyLog(member, log);
         long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
         return proven(timeout, (machine, millis, answer) -> machine.keyLog(key, from, waitMillis, millis, answer));
+    }
+
+    /**
+     * Reads the next page of all the entries of an asset's accounts, at whichever member. Start from {@link
+     * EntryPlace#FIRST}, and go on from each page's {@link AssetFeedPage#nextCursor}. A page covers about 8,000 of the whole
+     * ledger's entries, so it may be empty although more follow. It waits for the cursor's block and times out as {@link #feed} does.
+     */
+    public CompletableFuture<AssetFeedPage> assetFeed(
+            AssetId asset, EntryPlace cursor, Duration wait, Duration timeout) {
+        long waitMillis = TimeUnit.MILLISECONDS.convert(wait);
+        return proven(
+                timeout, (machine, millis, answer) -> machine.assetFeed(asset, cursor, waitMillis, millis, answer));
+    }
+
+    /**
+     * Reads a page of a list, with at most {@code limit} records and at or above the {@link #floor}. Start from {@link
+     * Selection#start}, and go on from each page's {@link ListPage#next} until that is empty. It times out unless more than
+     * a third of the executors sign the same keys.
+     */
+    public CompletableFuture<ListPage> list(Selection selection, RecordKey cursor, int limit, Duration timeout) {
+        if (limit < 1 || limit > ListPage.FULL) {
+            throw new IllegalArgumentException("a page has 1 to " + ListPage.FULL + " records");
+        }
+        var first = new ListQuery(selection, cursor, limit, 0);
+        return proven(timeout, (machine, millis, answer) -> machine.list(first, millis, answer));
     }
 
     /** Reads a page of all members' refusals. It times out unless more than a third of the executors give the same. */

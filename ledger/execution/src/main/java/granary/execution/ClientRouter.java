@@ -37,6 +37,10 @@ record ClientRouter(
                 withReplica(current -> current.clients().refusals(client, request));
             case ClientMessage.KeyLogRequest request ->
                 withReplica(current -> current.clients().keyLog(client, request));
+            case ClientMessage.ListRequest request ->
+                withReplica(current -> current.clients().list(client, request));
+            case ClientMessage.LeavesRequest request ->
+                withReplica(current -> current.clients().leaves(client, request));
             case ClientMessage.IndexRequest request ->
                 withReplica(current -> current.indexServer().ask(client, request));
             case OperatorMessage.RootsRequest request -> operators.roots(client, request);

@@ -76,7 +76,7 @@ public record HeapRequirement(
     /** This covers a lane's prefetched batches, a member's assets, and its share of the watches and reads. */
     private static final long BYTES_PER_MEMBER = 8L << 20;
 
-    /** The part of {@link #BYTES_PER_MEMBER} that covers a full catalogue and its assets. */
+    /** The part of {@link #BYTES_PER_MEMBER} that covers a full catalogue, its assets and the daily counters. */
     private static final long ASSET_BYTES_PER_MEMBER = 1L << 20;
 
     /**

@@ -100,6 +100,8 @@ class GoldenVectorsTest {
                         Signable.Kind.CLAIMS, KeySamples.CLAIMED.key().bodyHash())));
         vectors.put("transaction-with-claim", KeySamples.CLAIMED.bytes().array());
         vectors.put("transaction-note", KeySamples.NOTE.bytes().array());
+        vectors.put("claim-with-charges", KeySamples.CHARGING.encode());
+        vectors.put("daily-counters", KeySamples.COUNTERS.encode());
         vectors.put("key-use", KeySamples.use(4).encode());
         vectors.put("key-log-head", KeySamples.HEAD.encode());
         vectors.put("key-log-page", KeySamples.PAGE.encode());

@@ -6,6 +6,7 @@ import static granary.protocol.Samples.NOW_MILLIS;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.crypto.Signer;
+import granary.protocol.keys.Charge;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -13,6 +14,7 @@ import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.keys.log.PackedUses;
+import granary.protocol.register.DailyCounters;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Outcome;
@@ -30,6 +32,13 @@ public final class KeySamples {
             claimed(Transaction.signAlone(GENESIS, Samples.body(5, 0).withClaim(CLAIM), Samples.payer(0)));
     public static final Transaction NOTE = claimed(Transaction.signAlone(
             GENESIS, TransactionBody.note(GENESIS, Samples.body(6, 0).id(), claim(1)), MEMBER));
+
+    public static final Claim CHARGING =
+            CLAIM.withCharges(List.of(new Charge(0x107, 250, 1000), new Charge(-2, -5, 0)));
+    public static final DailyCounters COUNTERS = DailyCounters.at(
+                    NOW_MILLIS, RecordKey.OfCounters.holding(0, 0x107), null)
+            .with(0x107, 250)
+            .with(7, 1);
 
     public static final RecordKey.OfKeyLog LOG = new RecordKey.OfKeyLog(0, KeyLog.FILES);
 

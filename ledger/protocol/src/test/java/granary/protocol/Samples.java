@@ -19,6 +19,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleMultiPath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.Signer;
 import granary.protocol.evidence.Evidence;
@@ -33,6 +34,9 @@ import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Signable;
 import granary.protocol.genesis.Signed;
 import granary.protocol.genesis.Timing;
+import granary.protocol.list.ListAnswer;
+import granary.protocol.list.ListQuery;
+import granary.protocol.list.Selection;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.message.ChunkQuery;
 import granary.protocol.message.ClientMessage;
@@ -54,6 +58,7 @@ import granary.protocol.register.Catalogue;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.register.RegisterRecord;
@@ -71,6 +76,8 @@ import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.state.StateSummary;
 import granary.protocol.statement.EntryChainQuery;
+import granary.protocol.statement.EntryPlace;
+import granary.protocol.statement.EntrySpan;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
@@ -87,6 +94,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -95,7 +103,7 @@ public final class Samples {
     public static final long NOW_MILLIS = 1_800_000_000_000L;
     public static final AssetId UNIT = new AssetId(0, "UNIT");
     public static final Operation.DefineAsset UNIT_DEFINED =
-            new Operation.DefineAsset(UNIT, new Goods.Currency("units", 0), 0);
+            new Operation.DefineAsset(UNIT, new Goods.Currency("units", 0), 0, false);
     public static final OpeningAccounts ACCOUNTS = OpeningAccounts.of(
             List.of(UNIT_DEFINED),
             IntStream.range(0, 5)
@@ -238,6 +246,30 @@ public final class Samples {
                 new ClientMessage.ChainRequest(7, new EntryChainQuery(5, 0, NOW_MILLIS, 4, batch), 3),
                 new ClientMessage.Chain(7, StatementSamples.PAST.chain()),
                 new ClientMessage.NotIndexed(7),
+                new ClientMessage.SpanRequest(10, EntryPlace.FIRST, 2, 1000),
+                new ClientMessage.Span(
+                        10,
+                        new EntrySpan(
+                                EntryPlace.FIRST,
+                                List.of(RECEIPT.block().record()),
+                                MerkleMultiPath.EMPTY,
+                                List.of(),
+                                SEAL)),
+                new ClientMessage.ListRequest(
+                        11, new ListQuery(new Selection.AccountsOf(1), ACCOUNT_3.key(), 5, 2), NOW_MILLIS),
+                new ClientMessage.Listed(
+                        11,
+                        2,
+                        new ListAnswer(List.of(ACCOUNT_3.key()), Optional.empty()),
+                        SEAL.executors().entries().getFirst().signature()),
+                new ClientMessage.LeavesRequest(12, List.of(ACCOUNT_3.key()), 2),
+                new ClientMessage.Leaves(
+                        12,
+                        SEAL,
+                        new ProvenLeaves(
+                                List.of(new ProvenLeaves.InSlot(
+                                        3, ACCOUNT_3.proven().leaves().getFirst())),
+                                new MerkleMultiPath(ACCOUNT_3.proven().path().siblings()))),
                 new ClientMessage.KeyLogRequest(9, KeySamples.LOG, 3, 2, 1000),
                 new ClientMessage.KeyUses(9, REGISTER.prove(KeySamples.LOG, SEAL), KeySamples.PAGE),
                 new ClientMessage.RefusalsRequest(8, new RefusalQuery(1, 2, 3)),

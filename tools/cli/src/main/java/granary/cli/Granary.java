@@ -27,6 +27,7 @@ import granary.cli.settle.AssetCommand;
 import granary.cli.settle.HoldCommand;
 import granary.cli.settle.KeyCommand;
 import granary.cli.settle.NettingCommand;
+import granary.cli.settle.ReturnCommand;
 import granary.cli.settle.RouteCommand;
 import granary.cli.settle.TradeCommand;
 import granary.cli.settle.TransferCommand;
@@ -108,6 +109,7 @@ public final class Granary extends BaseCommand {
                 KeyCommand.class,
                 AssetCommand.class,
                 AccountCommand.class,
+                ReturnCommand.class,
                 HoldCommand.class,
                 TradeCommand.class,
                 RouteCommand.class,

@@ -1,11 +1,14 @@
 package granary.cli;
 
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.PortableEd25519;
+import granary.protocol.genesis.GenesisFile;
 import granary.protocol.message.ChainMessage;
 import granary.protocol.wire.Wire;
 import granary.runtime.disk.CacheStore;
 import granary.runtime.link.Transport;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Loads the libraries that a client needs side by side, while the command still reads its arguments and its folder. */
@@ -19,10 +22,17 @@ final class Preloading {
 
     static void startFor(String command) {
         if (CLIENTS.contains(command)) {
-            start(() -> Ed25519.SCHEME.signer(new byte[32]).publicKey());
-            start(Transport::preload);
+            start(Transport::preloadKeyGenerator);
+            start(GenesisFile::preload);
             start(() -> JsonMapper.shared().readValue("{\"text\": \"\", \"number\": 0}", Sample.class));
             start(() -> Wire.decode(Wire.encode(new ChainMessage.TipRequest(0))));
+            start(() -> {
+                // Logging searches every jar, and a signed jar is locked while its signature is checked.
+                var _ = LoggerFactory.getILoggerFactory();
+                start(Transport::preload);
+                start(PortableEd25519::preload);
+                var _ = Ed25519.SCHEME.signer(new byte[32]).sign(new byte[1]);
+            });
         }
         if (command.startsWith("pay")) {
             start(CacheStore::preload);

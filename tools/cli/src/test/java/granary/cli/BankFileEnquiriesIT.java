@@ -14,6 +14,7 @@ import granary.cli.GatewayCaller.Reply;
 import granary.cli.folder.ClientSession;
 import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.ExitCode;
+import granary.client.answer.Answer;
 import granary.client.interbank.RouteTable;
 import granary.client.keys.KeyAnswer;
 import granary.client.keys.KeyedNote;
@@ -40,6 +41,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -433,6 +436,61 @@ class BankFileEnquiriesIT extends GatewayFixture {
         assertThat(pay(paying("now", payer, payment)).statuses()).isEqualTo("ACSC ACSC");
     }
 
+    @Test
+    void aLargeFileThatWasLeftAfterItsFirstPartIsHeldToACeilingAsAWholeAndIsPaidOnce() {
+        int count = 2 * FilePayer.AT_ONCE + 100;
+        String file = centsTo("large", count);
+        dieAfter(FilePayer.AT_ONCE, file);
+        assertThat(gateway.balance(payee)).isEqualTo("100.00");
+
+        // Each part that is left is within the ceiling, and both together are not.
+        String options = "gateway token create large --may pay --ceiling " + USD + "=100.50";
+        String token = granary(network.dir(), options.split(" ")).get("token").stringValue();
+        try (var limited = new GatewayCaller(process.url().orElseThrow().toString(), token)) {
+            limited.payFile("?wait=120", file).join().problem("not-granted");
+        }
+        assertThat(gateway.balance(payee)).isEqualTo("100.00");
+
+        var rival = gateway.payFile("?wait=120", file);
+        String report = gateway.payFile("?wait=120", file).join().text();
+        List<String> ids = Pattern.compile("<AcctSvcrRef>\\w+")
+                .matcher(report)
+                .results()
+                .map(MatchResult::group)
+                .distinct()
+                .toList();
+        assertThat(ids).hasSize(count);
+        assertThat(report).contains("<GrpSts>ACSC");
+        assertThat(rival.join().text().endsWith(report.substring(report.indexOf("<GrpSts>"))))
+                .isTrue();
+        assertThat(gateway.balance(payee)).isEqualTo("201.00");
+        assertThat(gateway.get(FILES + "large").ok().get("payments")).hasSize(count);
+    }
+
+    @Test
+    void aCancellationReachesEveryPartOfALargeFile() {
+        String file = centsTo("given-up", FilePayer.AT_ONCE + 1);
+        openAndDie(file);
+
+        assertThat(gateway.delete(FILES + "given-up?wait=120")
+                        .ok()
+                        .get("status")
+                        .asString())
+                .isEqualTo("RJCT");
+
+        assertThat(gateway.payFile("?wait=120", file).join().status()).isEqualTo(200);
+        assertThat(gateway.balance(payee)).isEqualTo("0.00");
+    }
+
+    private String centsTo(String messageId, int count) {
+        return paying(
+                messageId,
+                payer,
+                IntStream.range(0, count)
+                        .mapToObj(n -> new Payment("T" + n, payee, "0.01"))
+                        .toList());
+    }
+
     /** Its second file would reject the pending payment for good (B802). */
     @Test
     void aTokenThatIsRevokedWhileItsFileArrivesTakesNoIdAndRejectsNothing() throws IOException {
@@ -476,10 +534,23 @@ class BankFileEnquiriesIT extends GatewayFixture {
 
     /** Another payer takes the file's message id, and ends before it has sent a transfer. */
     private void openAndDie(String file) {
+        dieAfter(0, file);
+    }
+
+    private void dieAfter(int payments, String file) {
         var dying = new Mandate() {
+            private int answers;
+
+            @Override
+            public void answered(Answer answer) {
+                answers++;
+            }
+
             @Override
             public void signed(List<TransactionKey> transactions) {
-                throw new CancellationException();
+                if (answers >= payments) {
+                    throw new CancellationException();
+                }
             }
         };
         try (LedgerAccess ledger = LedgerAccess.open(network.dir());

@@ -191,6 +191,27 @@ class BankFilesIT extends GatewayFixture {
     }
 
     @Test
+    void aPaymentBeyondADailyLimitIsRejectedAndMayBeSentInAnotherFile() {
+        String options = "gateway token create daily --may pay --daily %s=25".formatted(USD);
+        String token = granary(network.dir(), options.split(" ")).get("token").stringValue();
+        List<Payment> later = List.of(new Payment("B", payee, "15.01"), new Payment("C", payee, "15"));
+
+        try (var limited = new GatewayCaller(process.url().orElseThrow().toString(), token)) {
+            assertThat(Stream.of(
+                                    paying("morning", payer, List.of(new Payment("A", payee, "10.0"))),
+                                    paying("noon", payer, later))
+                            .map(file -> BankMessage.of(
+                                            limited.payFile(WAIT, file).join().text())
+                                    .statuses()))
+                    .containsExactly("ACSC ACSC", "PART RJCT AM14 ACSC");
+        }
+
+        assertThat(gateway.balance(payee)).isEqualTo("25.00");
+        assertThat(pay(paying("evening", payer, later.subList(0, 1))).statuses())
+                .isEqualTo("ACSC ACSC");
+    }
+
+    @Test
     void aTokensLimitsBindEveryPaymentOfAFileAndTheirSum() throws IOException {
         String options = "gateway token create files --may sign --accounts %d --ceiling %s=20".formatted(payer, USD);
         String token = granary(network.dir(), options.split(" ")).get("token").stringValue();

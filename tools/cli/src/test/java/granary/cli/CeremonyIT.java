@@ -139,10 +139,15 @@ class CeremonyIT {
         String bank = " --timeout 150 --dir ~/bank";
         String mill = " --timeout 150 --dir ~/mill";
         granary("asset define USD@0 --currency dollars --scale 2 --issuer 0" + bank);
+        granary("account open --asset USD@0" + mill, ExitCode.BAD_INPUT);
+        granary("asset consent give USD@0 --member 2" + bank);
         long cash =
                 granary("account open --asset USD@0" + mill).at("/accounts/0").asLong();
         granary("asset issue USD@0 --amount 9 --to " + cash + mill, ExitCode.BAD_INPUT);
-        granary("account freeze " + cash + bank, ExitCode.BAD_INPUT);
+        granary("account close " + cash + bank, ExitCode.BAD_INPUT);
+        granary("account freeze " + cash + bank);
+        granary("asset issue USD@0 --amount 9 --to " + cash + bank, ExitCode.REFUSED);
+        granary("account thaw " + cash + bank);
         granary("asset issue USD@0 --amount 9 --to " + cash + bank);
 
         granary("asset redeem USD@0 --amount 2.50 --draft ~/redeem.json --from " + cash + mill);

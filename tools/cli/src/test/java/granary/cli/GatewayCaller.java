@@ -6,14 +6,19 @@ import com.networknt.schema.Schema;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import granary.runtime.KeyFile;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,6 +69,16 @@ final class GatewayCaller implements AutoCloseable {
                         .body());
     }
 
+    /** Calls a local network's gateway as its operator. */
+    static GatewayCaller of(Path dir) throws IOException {
+        return new GatewayCaller(urlOf(dir), dir.resolve("gateway/token"));
+    }
+
+    static String urlOf(Path dir) throws IOException {
+        return "http://127.0.0.1:"
+                + Files.readString(dir.resolve("gateway/port")).strip();
+    }
+
     Reply get(String path) {
         return send(request(path), "").join();
     }
@@ -110,11 +125,14 @@ final class GatewayCaller implements AutoCloseable {
         assertThat(answer.headers().firstValue("Content-Type").orElseThrow()).startsWith("text/event-stream");
         return answer.body()
                 .filter(line -> line.matches("(id|data): .*"))
-                .gather(Gatherers.windowFixed(2))
+                .gather(Gatherers.windowSliding(2))
+                .filter(lines -> lines.getLast().startsWith("data: "))
                 .map(event -> {
                     JsonNode page = JSON.readTree(event.getLast().substring("data: ".length()));
-                    assertThat(event.getFirst()).isEqualTo("id: " + page.get("next_cursor"));
-                    conforms(page, JSON.createObjectNode().put("$ref", "#/components/schemas/Page"));
+                    assertThat(event.getFirst())
+                            .isEqualTo("id: " + page.get("next_cursor").asString());
+                    String schema = path.startsWith("/v1/assets/") ? "AssetPage" : "Page";
+                    conforms(page, JSON.createObjectNode().put("$ref", "#/components/schemas/" + schema));
                     return page;
                 });
     }
@@ -129,6 +147,19 @@ final class GatewayCaller implements AutoCloseable {
                             : CompletableFuture.completedFuture(last));
         }
         return reply;
+    }
+
+    /** Returns the page at that path, and all that the Link headers lead to. */
+    List<JsonNode> pages(String first) {
+        var pages = new ArrayList<JsonNode>();
+        for (Optional<String> path = Optional.of(first); path.isPresent(); ) {
+            var answer = http.sendAsync(request(path.get()).build(), HttpResponse.BodyHandlers.ofString())
+                    .join();
+            assertThat(answer.statusCode()).isEqualTo(200);
+            pages.add(JSON.readTree(answer.body()));
+            path = answer.headers().firstValue("Link").map(link -> link.replaceAll("<(.*)>; rel=\"next\"", "$1"));
+        }
+        return pages;
     }
 
     @Override

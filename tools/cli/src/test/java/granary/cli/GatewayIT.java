@@ -9,9 +9,11 @@ import granary.client.file.StatementFile;
 import granary.protocol.codec.Bytes;
 import granary.protocol.genesis.GenesisFile;
 import granary.protocol.genesis.NodeId;
+import granary.protocol.list.ListPage;
 import granary.protocol.register.RecordProof;
 import granary.protocol.state.Outcome;
 import granary.protocol.state.Receipt;
+import granary.protocol.statement.AssetFeedPage;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
@@ -332,13 +334,73 @@ class GatewayIT extends GatewayFixture {
     }
 
     @Test
-    void aStatementTooLongForTheGatewaysMemoryIsRefused() {
+    void listsAndAnAssetsFeedComeInPagesWhoseProofsHold() {
+        long height = gateway.get("/v1/accounts/881").ok().get("height").longValue();
+        String lien =
+                "{'type': 'place-hold', 'from': %d, 'to': %d, 'amount': '%d', 'asset': 'UNIT@0', 'poster': 882, 'releaser': 882}";
+        gateway.operate(lien.formatted(881, 882, 5), lien.formatted(882, 881, 6))
+                .ok();
+
+        JsonNode first = gateway.get("/v1/accounts/881/holds?limit=1").ok();
+        JsonNode second = gateway.get("/v1/accounts/881/holds?cursor="
+                        + first.get("next_cursor").stringValue())
+                .ok();
+        JsonNode holders =
+                gateway.get("/v1/assets/UNIT@0/holders?cursor=881&limit=2").ok();
+        JsonNode accounts = gateway.get("/v1/members/26/accounts").ok();
+        JsonNode feed = gateway.get("/v1/assets/UNIT@0/entries?proofs=true&cursor=" + (height + 1))
+                .ok();
+
+        assertThat(List.of(first, second))
+                .flatMap(page -> page.findValuesAsString("remaining"))
+                .containsExactly("5", "6");
+        assertThat(second.get("more").booleanValue()).isFalse();
+        assertThat(gateway.get("/v1/accounts/881/holds?side=payee").ok().get("holds"))
+                .isEqualTo(second.get("holds"));
+        assertThat(holders.findValuesAsString("held")).containsExactly("5", "6");
+        assertThat(accounts.get("accounts"))
+                .hasSize(gateway.get("/v1/members/26").ok().get("accounts").intValue());
+        assertThat(List.of(first, second, holders, accounts))
+                .allMatch(page ->
+                        verifier.lists().page(proofIn(page, ListPage::read)).holds());
+        assertThat(feed.findValuesAsString("held_amount")).containsSequence("5", "6");
+        verifier.lists().assetFeed(proofIn(feed, AssetFeedPage::read)).orThrow();
+        try (Stream<JsonNode> events = gateway.follow(
+                "/v1/assets/UNIT@0/feed",
+                "Last-Event-ID",
+                feed.at("/entries/1/place").stringValue())) {
+            assertThat(events.findFirst().orElseThrow().at("/entries/0")).isEqualTo(feed.at("/entries/1"));
+        }
+        Stream.of(
+                        "assets/NONE@0/holders",
+                        "assets/NONE@0/entries",
+                        "assets/NONE@0/feed",
+                        "accounts/777777/holds",
+                        "members/999/accounts")
+                .forEach(path -> gateway.get("/v1/" + path).problem("not-found"));
+        Stream.of(
+                        "assets/UNIT@0/holders?limit=1025",
+                        "assets/UNIT@0/entries?cursor=-1",
+                        "accounts/881/holds?cursor=7",
+                        "members/1/accounts?limit=0")
+                .forEach(path -> gateway.get("/v1/" + path).problem("bad-request"));
+    }
+
+    @Test
+    void aStatementTooLongForTheGatewaysMemoryIsRefusedUnlessItIsAskedForInPages() {
         for (int request = 0; request < 3; request++) {
             gateway.signed(BULK + "?wait=120", bulk(8400, _ -> transfer(72, 73, "1")))
                     .ok();
         }
 
         gateway.get("/v1/accounts/73/statement?wait=120").problem("too-large");
+        gateway.get("/v1/accounts/73/statement?limit=25001").problem("bad-request");
+        assertThat(gateway.pages("/v1/accounts/73/statement?limit=9000&wait=120")
+                        .reversed())
+                .flatMap(page -> page.get("entries").findValuesAsString("balance"))
+                .isEqualTo(LongStream.rangeClosed(OPENING + 1, OPENING + 25_200)
+                        .mapToObj(Long::toString)
+                        .toList());
     }
 
     @Test

@@ -70,6 +70,75 @@ class GatewayTokensIT extends GatewayFixture {
     }
 
     @Test
+    void eachOperationNeedsItsOwnRightWhetherItIsSentOrSignedInADraft() {
+        long holder = issue("CHF@43", 2, 43, "100.00");
+        long empty = open("CHF@43", 1);
+        String status = "{'type': 'set-status', 'account': %d, 'status': '%s'}";
+        Map<String, List<String>> byRight = Map.of(
+                "pay", List.of(move(70, 71, "1", "UNIT@0"), hold(70, "1", 71)),
+                "open",
+                        List.of(
+                                "{'type': 'open-account', 'member': 43, 'asset': 'CHF@43', 'keys': ['%s']}"
+                                        .formatted(keyOf(70)),
+                                status.formatted(empty, "closed")),
+                "freeze", List.of(status.formatted(72, "frozen"), status.formatted(72, "open")),
+                "issue",
+                        List.of(
+                                "{'type': 'issue', 'to': %d, 'asset': 'CHF@43', 'amount': '5.00'}".formatted(holder),
+                                "{'type': 'redeem', 'from': %d, 'asset': 'CHF@43', 'amount': '1.00'}"
+                                        .formatted(holder)),
+                "rekey", List.of("{'type': 'rekey', 'account': 73, 'keys': ['%s']}".formatted(keyOf(70))));
+
+        byRight.forEach((right, own) -> {
+            GatewayCaller caller = callerWith("only-%s --may %s".formatted(right, right));
+            byRight.values().stream()
+                    .flatMap(List::stream)
+                    .filter(other -> !own.contains(other))
+                    .forEach(other -> {
+                        caller.operate(own.getFirst(), other).problem("not-granted");
+                        caller.signed(SIGN, draftOf(other)).problem("not-granted");
+                    });
+            own.forEach(operation -> caller.operate(operation).ok());
+        });
+
+        assertThat(Stream.of(holder, 71L).map(gateway::balance)).containsExactly("104.00", "1000001");
+        var terminal = new Terminal(network.dir());
+        terminal.offline("gateway token create wide --may pay,freeze --accounts 70")
+                .wasBadInput("certain accounts");
+        terminal.offline("gateway token create wide --may pay,rekey --ceiling UNIT@0=1")
+                .wasBadInput("may not rekey");
+    }
+
+    @Test
+    void aDailyLimitCountsEveryWayToMoveValueOnceAndNoRefusal() {
+        long holder = issue("NOK@44", 2, 44, "100.00");
+        GatewayCaller desk = callerWith("desk --may pay,issue --daily NOK@44=10.009 --daily UNIT@0=2000000");
+        String mint = "{'type': 'issue', 'to': %d, 'asset': 'NOK@44', 'amount': '6.00'}".formatted(holder);
+        Map<String, JsonNode> draft = draftOf(move(82, 81, "1000000", "UNIT@0"));
+
+        desk.operate(mint).ok();
+        desk.operate(move(80, 81, "1", "UNIT@0"), mint).problem("refused:over-limit");
+        desk.signed(TRANSFERS, transfer(80, 81, "1000001")).problem("refused:insufficient-funds");
+        desk.operate(hold(80, "20", 81)).ok();
+        for (int tries = 0; tries < 2; tries++) {
+            desk.signed(TRANSFERS, "daily", transfer(80, 81, "300")).join().ok();
+            Stream.generate(() -> desk.signed(SIGN, "none", draft))
+                    .limit(4)
+                    .toList()
+                    .forEach(reply -> reply.join().ok());
+        }
+        JsonNode refusal =
+                desk.signed(SIGN, draftOf(move(82, 81, "999681", "UNIT@0"))).problem("refused:over-limit");
+        callerWith("units --may pay --daily UNIT@0=5")
+                .signed(TRANSFERS, transfer(holder, 81, "0.01"))
+                .problem("not-granted");
+
+        assertThat(refusal.findValue("draft")).isNull();
+        assertThat(desk.getWithToken("/v1/token").ok().get("daily").findValuesAsString("left"))
+                .containsExactly("999680", "4.00");
+    }
+
+    @Test
     void aTokenWithLimitsCannotHaveTheMemberReleaseForAFrozenReleaser() {
         GatewayCaller lender = callerWith("frozen --may sign --accounts 27");
         String hold = "26." + gateway.operate(hold(26, "80", 27)).ok().get("id").stringValue() + ".0";
@@ -78,6 +147,7 @@ class GatewayTokensIT extends GatewayFixture {
                 .ok();
 
         lender.operate(release).problem("not-granted");
+        callerWith("payer --may pay").operate(release).problem("not-granted");
         gateway.operate(release).ok();
     }
 

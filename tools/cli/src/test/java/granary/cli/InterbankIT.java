@@ -37,6 +37,7 @@ import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
+import granary.runtime.KeyFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -103,6 +104,8 @@ class InterbankIT extends GatewayFixture {
             terminal = Terminal.ofMember(dir.resolve("bank-" + member), network, member);
             define(asset, member);
             terminal.offline("key new route").done();
+            KeyFile.create(
+                    terminal.dir().resolve("keys/issuer.key"), network.keys().accountSeed(member));
             customer = funded(asset, "", "1000.00");
             out = funded(asset, " --owner route", "500.00");
             key = keyIn(out);
@@ -128,6 +131,7 @@ class InterbankIT extends GatewayFixture {
 
         /** Lets the other bank's customers pay into this bank's money. */
         void offerRouteTo(Bank other) throws IOException {
+            consent(other.asset, member);
             in = open(other.asset, " --owner route");
             terminal.run("route add --in %d --out %d", in, out).done();
             Files.writeString(other.terminal.dir().resolve("token"), token("other --may route --accounts " + out));
@@ -206,6 +210,7 @@ class InterbankIT extends GatewayFixture {
         south.offerRouteTo(north);
         String savings = code + "@42";
         define(savings, 42);
+        consent(savings, south.member);
         long out = south.funded(savings, " --owner route", "500.00");
         long saver = south.open(savings, "");
         south.terminal.run("route add --in %d --out %d", south.in, out).done();
@@ -998,6 +1003,35 @@ class InterbankIT extends GatewayFixture {
     }
 
     @Test
+    void aRoutesDailyLimitCountsWhatItPaysAndGetsBackWhatIsRefused() throws IOException {
+        south.offerRouteTo(north);
+        Files.writeString(
+                north.terminal.dir().resolve("token"),
+                south.token("daily --may route --daily %s=100".formatted(south.asset)));
+        GatewayCaller payer = north.caller("pay --may pay");
+        long empty = north.open(north.asset, "");
+
+        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "20")).ok();
+        payer.signed(BULK, bulk(4000, _ -> transfer(north.customer, south.customer, "0.01")))
+                .ok();
+        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40.01"))
+                .problem("no-route");
+        payer.signed(TRANSFERS, transfer(empty, south.customer, "40")).problem("refused:insufficient-funds");
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        while (payer.signed(TRANSFERS, transfer(north.customer, south.customer, "40"))
+                        .status()
+                != 200) {
+            assertThat(System.nanoTime() - deadlineNanos)
+                    .as("the time past its deadline")
+                    .isNegative();
+        }
+
+        payer.signed(TRANSFERS, transfer(north.customer, south.customer, "0.01"))
+                .problem("no-route");
+        assertThat(balances(south.out)).containsExactly("400.00");
+    }
+
+    @Test
     void aRoutesOwnerSignsNothingThatCouldCostIt() throws IOException {
         south.offerRouteTo(north);
         GatewayCaller thief = south.caller("thief --may route --ceiling %s=400".formatted(south.asset));
@@ -1110,10 +1144,11 @@ class InterbankIT extends GatewayFixture {
 
     @Test
     void aFolderTakesNoRouteByWhichItWouldPayBothLegsOrPayInOtherGoods() {
+        consent(south.asset, north.member);
         long nostro = north.funded(south.asset, "", "100.00");
         long thiefs = north.open(north.asset, " --owner " + south.key);
         long own = north.open(north.asset, "");
-        demo().run("asset define %s@42 --currency money --scale 0 --issuer 42", code)
+        demo().run("asset define %s@42 --currency money --scale 0 --issuer 42 --no-restricted", code)
                 .done();
         long coarse = north.open(code + "@42", "");
 
@@ -1264,6 +1299,66 @@ class InterbankIT extends GatewayFixture {
         signAsNorth(handBack + "," + difference).done();
     }
 
+    @Test
+    void aBankConsentsToOneAccountBySigningItsOpeningWithTheRightToIssue() throws IOException {
+        south.terminal.run("account open --asset " + north.asset).wasBadInput(north.asset + " is restricted");
+        Files.writeString(
+                south.terminal.dir().resolve("accounts.csv"), "serial,asset,balance\n900000," + north.asset + ",0\n");
+        south.terminal
+                .run("account import ~/accounts.csv")
+                .wasBadInput("asset consent give " + north.asset + " --member 41");
+        south.terminal
+                .run("account open --asset %s --draft ~/opening.json", north.asset)
+                .done();
+        var request = Map.of(
+                "draft", JsonMapper.shared().readTree(south.terminal.dir().resolve("opening.json")));
+
+        north.caller("onboarding --may open").signed("/v1/drafts/sign", request).problem("not-granted");
+        JsonNode consented = north.caller("treasury --may open,issue")
+                .signed("/v1/drafts/sign", request)
+                .ok();
+        JsonNode signed = south.caller("onboarding --may open")
+                .signed("/v1/drafts/sign", Map.of("draft", consented.get("draft")))
+                .ok();
+        Files.writeString(
+                south.terminal.dir().resolve("signed.json"), signed.get("draft").toString());
+        south.terminal.run("trade submit ~/signed.json").done();
+
+        south.terminal.run("account open --asset " + north.asset).wasBadInput(north.asset + " is restricted");
+        north.terminal.run("asset unrestrict " + north.asset).done();
+        south.terminal.run("account open --asset " + north.asset).done();
+    }
+
+    @Test
+    void anIssuerStopsARouteByItsFreezeOrItsWithdrawalAndTheMoneyStillComesBack() throws IOException {
+        aDayOfPayments("100.00");
+        String drafting = "netting draft %1$s/scheme.json --out %1$s/net.json".formatted(dir);
+
+        north.terminal.run("account freeze " + south.in).done();
+        south.terminal.run("account thaw " + south.in).done();
+        south.terminal.run("account thaw --as-issuer " + south.in).wasBadInput("does not have the key");
+        north.pay(south.customer, "1.00", "").wasBadInput("is frozen by the issuer");
+        demo().run(drafting).wasBadInput("account %d of member 41 is frozen by the issuer".formatted(south.in));
+        assertThat(south.terminal
+                        .run("account show " + south.in)
+                        .done()
+                        .get("frozen_by_issuer")
+                        .asBoolean())
+                .isTrue();
+
+        north.terminal.run("account thaw " + south.in).done();
+        north.terminal.run("asset consent withdraw %s --member 41", north.asset).done();
+        north.pay(south.customer, "1.00", "").wasBadInput("lacks the consent of the issuer");
+        demo().run(drafting).done();
+        for (Bank bank : List.of(north, south)) {
+            bank.terminal
+                    .run("netting sign %1$s/scheme.json %1$s/net.json", dir)
+                    .done();
+        }
+        submit("net").done();
+        assertThat(balances(south.in)).containsExactly("0.00");
+    }
+
     /** North's customer pays 300.00 and South's 250.00. Returns the banks' accounts at the exchange. */
     private List<Long> aDayOfPayments(String deposit) throws IOException {
         south.offerRouteTo(north);
@@ -1272,6 +1367,9 @@ class InterbankIT extends GatewayFixture {
         south.pay(north.customer, "250.00", "").done();
         String money = code + "@44";
         define(money, 44);
+        for (Bank bank : List.of(north, south)) {
+            consent(money, bank.member);
+        }
         List<Long> settlement = List.of(north.funded(money, "", deposit), south.funded(money, "", deposit));
         Files.writeString(
                 dir.resolve("scheme.json"),
@@ -1358,6 +1456,12 @@ class InterbankIT extends GatewayFixture {
     private void define(String asset, int issuer) {
         gateway.operate("{'type': 'define-asset', 'asset': '%s', 'currency': 'money', 'scale': 2, 'issuer': %d}"
                         .formatted(asset, issuer))
+                .ok();
+    }
+
+    private void consent(String asset, int member) {
+        gateway.operate("{'type': 'set-member-consent', 'asset': '%s', 'member': %d, 'consent': 'given'}"
+                        .formatted(asset, member))
                 .ok();
     }
 

@@ -18,12 +18,17 @@ abstract class ReplicasFixture extends GatewayFixture {
     final List<GatewayReplica> replicas = new ArrayList<>();
     Terminal member;
     String spareToken;
+    String dailyToken;
     private long nextFunder = 800;
 
     @BeforeAll
     void startReplicas(@TempDir Path dir) throws IOException {
         member = Terminal.ofMember(dir.resolve("member"), network, MEMBER);
         spareToken = member.offline("gateway token create spare --may sign")
+                .json(ExitCode.DONE)
+                .get("token")
+                .asString();
+        dailyToken = member.offline("gateway token create daily --may pay --daily UNIT@0=1000")
                 .json(ExitCode.DONE)
                 .get("token")
                 .asString();

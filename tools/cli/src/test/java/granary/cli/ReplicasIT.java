@@ -37,6 +37,59 @@ class ReplicasIT extends ReplicasFixture {
     }
 
     @Test
+    void racingReplicasReachADailyLimitAndNeverPassItEvenAfterARestore(@TempDir Path copies) throws IOException {
+        long payer = fundedAccount();
+        GatewayReplica restored = replicas.getLast();
+        GatewayReplica.copy(member.dir().resolve("gateway"), copies.resolve("new"));
+        List<Request> requests = IntStream.range(0, 200)
+                .mapToObj(index -> switch (index % 4) {
+                    case 0 -> new Request(BULK, "daily-" + index, bulk(3, _ -> transfer(payer, 95, "7")));
+                    case 1 ->
+                        new Request(
+                                OPERATIONS,
+                                "daily-" + index,
+                                "{'operations': [{'type': 'transfer', 'from': %d, 'to': 95, 'amount': '7', 'asset': 'UNIT@0'}]}"
+                                        .formatted(payer));
+                    default -> new Request(TRANSFERS, "daily-" + index, transfer(payer, 95, "7"));
+                })
+                .toList();
+
+        try (GatewayCaller one = replicas.getFirst().callerWith(dailyToken);
+                GatewayCaller other = restored.callerWith(dailyToken)) {
+            // Each replica gets every request, one of them from the far end, so they race for the limit and for keys.
+            var racing = new ArrayList<CompletableFuture<Reply>>();
+            for (int index = 0; index < requests.size(); index++) {
+                Request early = requests.get(index);
+                Request late = requests.reversed().get(index);
+                racing.add(one.signed(early.path, early.key, early.body));
+                racing.add(other.signed(late.path, late.key, late.body));
+            }
+            racing.stream()
+                    .map(CompletableFuture::join)
+                    .filter(reply -> reply.status() != 200)
+                    .forEach(reply -> reply.problem("refused:over-limit"));
+        }
+        assertThat(gain(95)).isEqualTo(994);
+
+        restored.restartWith(copies.resolve("new"), restored.dir().resolve("gateway"));
+        try (GatewayCaller caller = restored.callerWith(dailyToken)) {
+            assertThat(caller.getWithToken("/v1/token").ok().at("/daily/0/left").stringValue())
+                    .isEqualTo("6");
+            JsonNode refusal =
+                    caller.signed(TRANSFERS, transfer(payer, 95, "7")).problem("refused:over-limit");
+            assertThat(ReceiptFile.check(refusal.at("/result/receipt").toString(), verifier))
+                    .isInstanceOf(FileVerdict.Genuine.class);
+            caller.signed(TRANSFERS, transfer(payer, 95, "6")).ok();
+        }
+        assertThat(gain(95)).isEqualTo(1000);
+        assertThat(member.run("gateway token show daily")
+                        .done()
+                        .at("/today/0/used")
+                        .stringValue())
+                .isEqualTo("1000");
+    }
+
+    @Test
     void aRestoredOrClonedOrEmptiedFolderGivesEveryFirstAnswerAndPaysNothingAgain(@TempDir Path copies)
             throws IOException {
         long payer = fundedAccount();

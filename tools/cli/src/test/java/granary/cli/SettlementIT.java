@@ -74,6 +74,20 @@ class SettlementIT {
     }
 
     @Nested
+    class DraftsWithADeadline extends LongDrafts {
+        DraftsWithADeadline() {
+            super(granary);
+        }
+    }
+
+    @Nested
+    class ReturnsOfPayments extends ReturnedPayments {
+        ReturnsOfPayments() {
+            super(granary);
+        }
+    }
+
+    @Nested
     class Runs extends RacingRuns {
         Runs() {
             super(granary);

@@ -97,6 +97,34 @@ class StatementsIT {
                 .containsExactly("2", "-3");
     }
 
+    @Test
+    void anIssuerSeesItsAssetsEntriesHoldersAndHoldsAtOtherMembers() {
+        json("asset define OATS@30 --issuer 30 --scale 1 --commodity oats --grade 2 --crop-year 2027 --measure tonnes");
+        long farmer = json("account open --member 31 --asset OATS@30")
+                .at("/accounts/0")
+                .longValue();
+        long lender = json("account open --member 32 --asset OATS@30")
+                .at("/accounts/0")
+                .longValue();
+        json("asset issue OATS@30 --amount 9.5 --to " + farmer);
+        json("transfer --from 31 --to 32 --amount 1");
+        json("hold place --asset OATS@30 --amount 2.5 --from %d --to %d --poster %2$d --releaser %2$d"
+                .formatted(farmer, lender));
+
+        JsonNode first = json("feed --asset OATS@30 --limit 3");
+        assertThat(first.findValuesAsString("kind")).containsExactly("open", "open", "issue");
+        assertThat(run("feed --asset OATS@30 --follow --limit 1 --cursor "
+                                + first.get("next_cursor").stringValue())
+                        .out)
+                .contains("hold", "-2.5");
+        assertThat(json("asset holders OATS@30").findValuesAsString("balance")).containsExactly("7.0", "0.0");
+        assertThat(json("hold list " + lender).findValuesAsString("remaining")).containsExactly("2.5");
+        assertThat(json("hold list --side payer " + lender).get("holds")).isEmpty();
+        assertThat(run("account list --member 31 --limit 2").out).contains("Go on with --cursor " + farmer);
+        assertThat(json("account list --member 31 --all --cursor 32").findValuesAsString("asset"))
+                .containsExactly("UNIT@0", "OATS@30");
+    }
+
     /** Member 12 asks the first executor first. */
     @Test
     void aLyingIndexerChangesNothing() {
@@ -123,6 +151,14 @@ class StatementsIT {
                 "statement 1 --out " + dir.resolve("statement.txt"),
                 "feed",
                 "feed --member 45",
+                "feed --asset NONE@1",
+                "feed --asset UNIT@0 --member 1",
+                "feed --asset UNIT@0 --cursor 1.5",
+                "asset holders NONE@1",
+                "asset holders UNIT@0 --limit 0",
+                "account list --member 1 --cursor x",
+                "hold list 100000",
+                "hold list 1 --side poster",
                 "feed --member 1 --cursor -1")) {
             assertThat(run(line).exitCode).as(line).isEqualTo(ExitCode.BAD_INPUT);
         }

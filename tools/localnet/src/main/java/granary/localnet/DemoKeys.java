@@ -61,7 +61,7 @@ public final class DemoKeys {
         return seed(node.layer().toString(), node.index());
     }
 
-    byte[] accountSeed(long number) {
+    public byte[] accountSeed(long number) {
         return switch (signing) {
             case EACH -> seed("account", number);
             case SHARED -> seed("member", memberOf(number));

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -43,10 +44,15 @@ public record FileEnquiry(FileLog log, IbanTable ibans, Mandate mandate, Supplie
         admit(message);
         PaymentKey file = log.names().file(messageId, message.fingerprint());
         List<Optional<KeyUse>> items = log.items(log.keys().view(timeLeft), messageId, message);
-        var _ = cancel(IntStream.range(0, items.size())
+        IntStream.range(0, items.size())
                 .filter(position -> items.get(position).isEmpty())
                 .mapToObj(position -> log.names().item(file, position))
-                .toList());
+                .toList()
+                // A payer works from the front, and would stay ahead of a cancellation that did too.
+                .reversed()
+                .stream()
+                .gather(Gatherers.windowFixed(FilePayer.AT_ONCE))
+                .forEach(this::cancel);
         return messageIn(log.keys().view(timeLeft), messageId);
     }
 

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -50,10 +51,13 @@ public record FilePayer(
         Mandate mandate,
         Clock clock,
         Supplier<Duration> timeLeft) {
+    /** The payments of a file that are signed and awaited together. Only their statuses outlast that. */
+    public static final int AT_ONCE = 10_000;
+
     /** Opens the file unless that has been done, and decides whatever of it is undecided. */
     public StatusReport pay(PaymentInitiation file) {
         mandate.requireInForce();
-        debtorsOf(file).forEach(mandate::requireDebtor);
+        debtorsOf(file.transfers()).forEach(mandate::requireDebtor);
         var counted = new HashSet<CreditTransfer>();
         KeyView view = log.keys().view(timeLeft);
         FileStanding standing = standing(view, file);
@@ -71,7 +75,7 @@ public record FilePayer(
 
     /** Reports what has been decided of a file, and what would be if it is new. It signs nothing. */
     public StatusReport check(PaymentInitiation file) {
-        debtorsOf(file).forEach(mandate::requireDebtor);
+        debtorsOf(file.transfers()).forEach(mandate::requireDebtor);
         KeyView view = log.keys().viewNow(timeLeft);
         FileStanding standing = standing(view, file);
         Optional<Rejection> rejection = switch (standing) {
@@ -104,7 +108,11 @@ public record FilePayer(
                 && refused.rejection().code().equals(Reason.DUPLICATE_MESSAGE_ID.code())) {
             var proofs = ProofBundle.from(log.keys().claimant().genesis(), client, timeLeft);
             return UndatedFile.reordered(
-                            view, log, file, ibans, new TransferCheck(proofs, wallet, ibans, view.timeMillis()))
+                            view,
+                            log,
+                            file,
+                            ibans,
+                            new TransferCheck(proofs, Map.of(), wallet, ibans, view.timeMillis()))
                     .map(FileStanding.class::cast)
                     .orElse(standing);
         }
@@ -149,7 +157,8 @@ public record FilePayer(
                 attempt.view().find(message).map(FileStanding::takenBy).or(() -> twin);
         FileRecord record = declined.isPresent()
                 ? declined.get()
-                : FileRecord.Opened.of(file.transfers().size(), lacksADebtorOf(file) ? List.of() : debtorsOf(file));
+                : FileRecord.Opened.of(
+                        file.transfers().size(), lacksADebtorOf(file) ? List.of() : debtorsOf(file.transfers()));
         return attempt.note(
                 0,
                 log.names().content(file.digest()),
@@ -168,12 +177,50 @@ public record FilePayer(
                 .boxed()
                 .toList();
         if (!undecided.isEmpty()) {
-            log.keys().viewNow(timeLeft);
+            KeyView view = log.keys().viewNow(timeLeft);
+            // A ceiling is on all that is left of the file, and must stop it before its first part.
+            if (undecided.size() > AT_ONCE && counted.isEmpty()) {
+                new PaymentPlan(
+                                this,
+                                view,
+                                undecided.stream().map(file.transfers()::get).toList(),
+                                open.forgotten())
+                        .spend(counted);
+            }
         }
+        var pending = new ArrayList<PaymentStatus>(Collections.nCopies(uses.size(), new PaymentStatus.Pending()));
+        for (int first = 0;
+                first < undecided.size() && (first == 0 || timeLeft.get().isPositive());
+                first += AT_ONCE) {
+            try {
+                decidePart(
+                        file,
+                        open,
+                        undecided.subList(first, Math.min(first + AT_ONCE, undecided.size())),
+                        counted,
+                        uses,
+                        pending);
+            } catch (TradeException e) {
+                if (first == 0 || e.reason() != TradeException.Reason.UNANSWERED) {
+                    throw e;
+                }
+                break;
+            }
+        }
+        return report(file, uses, pending, 0);
+    }
+
+    /** Fills in the uses of those of these positions that are decided in time, and why any is left pending. */
+    private void decidePart(
+            PaymentInitiation file,
+            Open open,
+            List<Integer> undecided,
+            Set<CreditTransfer> counted,
+            List<Optional<KeyUse>> uses,
+            List<PaymentStatus> pending) {
         List<PaymentKey> keys = undecided.stream()
                 .map(position -> log.names().item(open.key(), open.positions().get(position)))
                 .toList();
-        var pending = new ArrayList<PaymentStatus>(Collections.nCopies(uses.size(), new PaymentStatus.Pending()));
         List<KeyAnswer> answers = log.keys().use(keys, timeLeft, attempt -> {
             List<CreditTransfer> payments = attempt.open().stream()
                     .map(index -> file.transfers().get(undecided.get(index)))
@@ -193,7 +240,6 @@ public record FilePayer(
                 own.filter(_ -> !use.note()).ifPresent(sent -> mandate.answered(sent.answer()));
             }
         }
-        return report(file, uses, pending, 0);
     }
 
     /** What an old journal has as unpaid, another copy of it may have paid. */
@@ -274,8 +320,8 @@ public record FilePayer(
                         && ibans.numberOf(debtor).isEmpty());
     }
 
-    private List<Long> debtorsOf(PaymentInitiation file) {
-        return file.transfers().stream()
+    List<Long> debtorsOf(List<CreditTransfer> payments) {
+        return payments.stream()
                 .map(CreditTransfer::debtor)
                 .distinct()
                 .flatMap(debtor -> ibans.numberOf(debtor).stream())

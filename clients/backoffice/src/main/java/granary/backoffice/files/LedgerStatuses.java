@@ -59,10 +59,11 @@ final class LedgerStatuses {
     private static Reason reasonFor(Outcome refusal) {
         return switch (refusal) {
             case INSUFFICIENT_FUNDS -> Reason.INSUFFICIENT_FUNDS;
+            case OVER_LIMIT -> Reason.AMOUNT_EXCEEDS_AGREED_LIMIT;
             case UNKNOWN_ACCOUNT, SAME_ACCOUNT -> Reason.INVALID_CREDITOR_ACCOUNT_NUMBER;
             case WRONG_ASSET -> Reason.INVALID_CREDITOR_ACCOUNT_CURRENCY;
             case ACCOUNT_CLOSED -> Reason.CLOSED_ACCOUNT_NUMBER;
-            case ACCOUNT_FROZEN -> Reason.BLOCKED_ACCOUNT;
+            case ACCOUNT_FROZEN, FROZEN_BY_ISSUER, NO_CONSENT -> Reason.BLOCKED_ACCOUNT;
             case WRONG_KEY, MISSING_SIGNER -> Reason.TRANSACTION_FORBIDDEN;
             default -> Reason.NARRATIVE;
         };

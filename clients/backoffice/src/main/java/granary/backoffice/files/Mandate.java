@@ -1,6 +1,7 @@
 package granary.backoffice.files;
 
 import granary.client.answer.Answer;
+import granary.protocol.keys.Charge;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import java.math.BigDecimal;
@@ -23,6 +24,11 @@ public interface Mandate {
 
     /** Counts a payment that is about to be signed against the sender's limits. */
     default void spend(long account, AssetId asset, BigDecimal amount) {}
+
+    /** Returns what a payment's claim must charge. The amount has exactly its asset's scale. */
+    default List<Charge> chargesFor(AssetId asset, BigDecimal amount) {
+        return List.of();
+    }
 
     /** Notes that an enquiry is about to hold the statuses of that many payments in memory. */
     default void makeRoomFor(int payments) {}

@@ -1,5 +1,6 @@
 package granary.backoffice.files;
 
+import granary.backoffice.iso20022.MappedList;
 import granary.backoffice.iso20022.PaymentStatus;
 import granary.backoffice.iso20022.Rejection.Reason;
 import granary.backoffice.iso20022.StatusReport;
@@ -30,7 +31,7 @@ public record MessageState(String messageId, KeyState state, List<PaymentStatus>
         if (!payments.isEmpty()) {
             json.put("status", StatusReport.codeOf(payments));
         }
-        json.put("payments", payments.stream().map(MessageState::toJson).toList());
+        json.put("payments", new MappedList<>(payments, MessageState::toJson));
         json.put("height", height);
         return json;
     }

@@ -88,7 +88,11 @@ final class PaymentPlan {
         this.view = view;
         names = payer.log().names();
         proofs = ProofBundle.from(genesis(), payer.client(), payer.timeLeft());
-        check = new TransferCheck(proofs, payer.wallet(), payer.ibans(), awaitDates(payer, view, payments));
+        List<Long> numbers = payer.debtorsOf(payments);
+        Map<Long, Account> found = accounts(numbers, "debtors");
+        var debtors = new HashMap<Long, Optional<Account>>();
+        numbers.forEach(number -> debtors.put(number, Optional.ofNullable(found.get(number))));
+        check = new TransferCheck(proofs, debtors, payer.wallet(), payer.ibans(), awaitDates(payer, view, payments));
         router = new PaymentRouter(payer.routes(), proofs, payer.wallet());
         steps = routed(payments.stream()
                 .map(asked -> {
@@ -231,7 +235,8 @@ final class PaymentPlan {
         return pay.route
                 .map(route -> router.through(route, direct))
                 .orElse(direct)
-                .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY));
+                .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY)
+                        .withCharges(payer.mandate().chargesFor(payable.asset(), payable.amount())));
     }
 
     /**
@@ -297,13 +302,7 @@ final class PaymentPlan {
                 creditors.add(pay.payable.transfer().to());
             }
         }
-        Map<Long, Account> accounts;
-        try {
-            accounts = new AccountFinder(payer.client()).find(creditors, payer.timeLeft());
-        } catch (CompletionException _) {
-            throw new TradeException(
-                    TradeException.Reason.UNANSWERED, "no executor proved the creditors' accounts in time");
-        }
+        Map<Long, Account> accounts = accounts(creditors, "creditors");
         return direct.stream()
                 .map(step -> step instanceof Pay pay ? routed(pay, accounts) : step)
                 .toList();
@@ -339,6 +338,15 @@ final class PaymentPlan {
                     .replaceFirst("\\. .*", "");
             var declined = new Declined(Reason.SETTLEMENT_FAILED, why);
             return obstacle.isLocal() ? new Leave(declined) : new Write(declined);
+        }
+    }
+
+    private Map<Long, Account> accounts(List<Long> numbers, String whose) {
+        try {
+            return new AccountFinder(payer.client()).find(numbers, payer.timeLeft());
+        } catch (CompletionException _) {
+            throw new TradeException(
+                    TradeException.Reason.UNANSWERED, "no executor proved the " + whose + "' accounts in time");
         }
     }
 

@@ -14,6 +14,7 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation.Transfer;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,11 @@ final class TransferCheck {
         Optional<Transfer> meant();
     }
 
-    record Payable(Transfer transfer, AssetId asset, List<Signer> signers) implements Result {
+    record Payable(Transfer transfer, AssetId asset, int scale, List<Signer> signers) implements Result {
+        BigDecimal amount() {
+            return BigDecimal.valueOf(transfer.amount(), scale);
+        }
+
         @Override
         public Optional<Transfer> meant() {
             return Optional.of(transfer);
@@ -40,13 +45,21 @@ final class TransferCheck {
     record Unpayable(Declined declined, Optional<Transfer> meant, boolean isLocal) implements Result {}
 
     private final ProofBundle proofBundle;
+    private final Map<Long, Optional<Account>> debtors;
     private final Wallet wallet;
     private final IbanTable ibans;
     private final long ledgerMillis;
     private final Map<Long, List<Signer>> signers = new HashMap<>();
 
-    TransferCheck(ProofBundle proofBundle, Wallet wallet, IbanTable ibans, long ledgerMillis) {
+    /** @param debtors those that have been read together, which is much quicker than one by one */
+    TransferCheck(
+            ProofBundle proofBundle,
+            Map<Long, Optional<Account>> debtors,
+            Wallet wallet,
+            IbanTable ibans,
+            long ledgerMillis) {
         this.proofBundle = proofBundle;
+        this.debtors = new HashMap<>(debtors);
         this.wallet = wallet;
         this.ibans = ibans;
         this.ledgerMillis = ledgerMillis;
@@ -73,7 +86,8 @@ final class TransferCheck {
 
     private Result checkTransfer(CreditTransfer asked) {
         Optional<Account> debtor = ibans.numberOf(asked.debtor())
-                .flatMap(number -> proofBundle.proofOf(number).account());
+                .flatMap(number -> debtors.computeIfAbsent(
+                        number, _ -> proofBundle.proofOf(number).account()));
         if (debtor.isEmpty()) {
             return unknown(Reason.INVALID_DEBTOR_ACCOUNT_NUMBER, asked.debtor());
         }
@@ -96,7 +110,7 @@ final class TransferCheck {
             var transfer = new Transfer(debtor.number(), creditor, minorUnits);
             return keys.size() < debtor.keys().threshold()
                     ? new Unpayable(new Declined(Reason.TRANSACTION_FORBIDDEN), Optional.of(transfer), true)
-                    : new Payable(transfer, debtor.asset(), keys);
+                    : new Payable(transfer, debtor.asset(), scale, keys);
         } catch (TradeException _) {
             return unpayable(Reason.INVALID_AMOUNT, "%s has %d decimal places".formatted(debtor.asset(), scale));
         }

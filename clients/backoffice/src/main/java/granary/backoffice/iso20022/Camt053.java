@@ -148,13 +148,17 @@ public final class Camt053 implements XmlDocument {
                 + "<NtryDtls><TxDtls><Refs>"
                 + element("AcctSvcrRef", MessageWriter.servicerReference(entry.transaction()))
                 + element("EndToEndId", MessageWriter.escaped(reference.endToEndId()))
-                + "</Refs>" + amount
+                + entry.returned()
+                        .map(payment -> element("TxId", payment.id().toString().replace("-", "")))
+                        .orElse("") + "</Refs>" + amount
                 + element(
                         "RltdPties",
                         element(isCredit(entry) ? "DbtrAcct" : "CdtrAcct", accountId(entry.counterparty())))
                 + (remittance.isEmpty() ? "" : element("RmtInf", element("Ustrd", remittance)))
                 + "<RltdDts><AccptncDtTm>" + moment.time + "</AccptncDtTm></RltdDts>"
-                + "</TxDtls></NtryDtls>"
+                + entry.returned()
+                        .map(payment -> element("RtrInf", element("AddtlInf", payment.toString())))
+                        .orElse("") + "</TxDtls></NtryDtls>"
                 // AqBanking, which GnuCash imports with, takes an entry's text only from here.
                 + (remittance.isEmpty() ? "" : element("AddtlNtryInf", remittance))
                 + "</Ntry>\n";
@@ -166,10 +170,12 @@ public final class Camt053 implements XmlDocument {
      */
     private static String transactionCode(Entry entry) {
         boolean other = entry.kind() == Entry.Kind.ISSUE || entry.kind() == Entry.Kind.REDEEM;
+        // A return keeps the family of its payment, which went the other way.
+        boolean isReturn = entry.kind() == Entry.Kind.RETURN;
         String ofCredit = other ? "MCOP" : "RCDT";
         String ofDebit = other ? "MDOP" : "ICDT";
-        return "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>" + (isCredit(entry) ? ofCredit : ofDebit) + "</Cd>"
-                + "<SubFmlyCd>" + (other ? "OTHR" : "BOOK") + "</SubFmlyCd></Fmly></Domn>"
+        return "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>" + (isCredit(entry) != isReturn ? ofCredit : ofDebit) + "</Cd>"
+                + "<SubFmlyCd>" + (other ? "OTHR" : isReturn ? "RRTN" : "BOOK") + "</SubFmlyCd></Fmly></Domn>"
                 + "<Prtry><Cd>" + entry.kind() + "</Cd><Issr>" + Pain001.LEDGER_SCHEME + "</Issr></Prtry></BkTxCd>";
     }
 

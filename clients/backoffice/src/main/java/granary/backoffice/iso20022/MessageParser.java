@@ -2,8 +2,10 @@ package granary.backoffice.iso20022;
 
 import granary.protocol.codec.MalformedException;
 import granary.runtime.monitor.PrintableText;
-import java.io.ByteArrayInputStream;
+import java.io.BufferedInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
@@ -31,9 +32,12 @@ import org.xml.sax.helpers.XMLFilterImpl;
 /**
  * Parses an untrusted ISO 20022 XML message. One pass bounds its size, validates it against its schema and builds the
  * tree, so what is used is what was checked. Binding it to classes would silently take the last of two amounts, and
- * ignore a misspelt element.
+ * ignore a misspelt element. The parts that repeat are handed over as they end, so the limits are on what is held at once.
  */
 final class MessageParser extends XMLFilterImpl {
+    /** The XML parser holds a comment or an attribute whole, so the bytes are counted before it gets them. */
+    static final int MAX_HELD_BYTES = 16 << 20;
+
     private static final int MAX_ELEMENTS = 1_000_000;
     private static final int MAX_DEPTH = 32;
 
@@ -59,8 +63,50 @@ final class MessageParser extends XMLFilterImpl {
     /** A parsed message, with its name, such as {@code pain.001.001.09}. */
     record Parsed(String name, ParsedElement document) {}
 
-    private record Open(int maxTextChars, boolean holdsAName, String currency, List<ParsedElement> children) {}
+    /** Takes the elements that the tree need not keep. */
+    interface Parts {
+        /**
+         * Returns whether it has taken the element.
+         *
+         * @param depth the number of its ancestors
+         * @param siblings those before it that were not taken
+         */
+        boolean take(int depth, ParsedElement element, List<ParsedElement> siblings);
 
+        /** Hears how many bytes have been read in all, and how many of them belong to what has not been taken. */
+        void onRead(long totalBytes, int heldBytes);
+    }
+
+    private record Held(int elements, int bytes) {}
+
+    private record Open(
+            int maxTextChars, boolean holdsAName, String currency, List<ParsedElement> children, Held before) {}
+
+    private final class CountedInput extends FilterInputStream {
+        private long totalBytes;
+
+        CountedInput(InputStream in) {
+            super(in);
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+            int count = super.read(target, offset, length);
+            totalBytes += Math.max(0, count);
+            heldBytes += Math.max(0, count);
+            MalformedException.require(
+                    heldBytes <= MAX_HELD_BYTES,
+                    "one payment, with what lies outside all payments, has at most 16 MiB");
+            parts.onRead(totalBytes, heldBytes);
+            return count;
+        }
+
+        /** The stream is the caller's. */
+        @Override
+        public void close() {}
+    }
+
+    private final Parts parts;
     private final List<String> accepted;
     private final Deque<Open> open = new ArrayDeque<>();
     private final List<ParsedElement> roots = new ArrayList<>();
@@ -70,17 +116,20 @@ final class MessageParser extends XMLFilterImpl {
     private @Nullable Locator locator;
     private String messageName = "";
     private int elements;
+    private int heldBytes;
+    private int heldBytesAtLastTag;
 
-    private MessageParser(List<String> accepted) throws SAXException, ParserConfigurationException {
+    private MessageParser(List<String> accepted, Parts parts) throws SAXException, ParserConfigurationException {
         super(isolatedReader());
         this.accepted = accepted;
+        this.parts = parts;
     }
 
     /** Throws a {@link MalformedException} unless the XML is one of the accepted messages. */
-    static Parsed parse(byte[] xml, List<String> accepted) {
+    static Parsed parse(InputStream xml, List<String> accepted, Parts parts) {
         try {
-            var parser = new MessageParser(accepted);
-            parser.parse(new InputSource(new ByteArrayInputStream(xml)));
+            var parser = new MessageParser(accepted, parts);
+            parser.parse(new InputSource(new BufferedInputStream(parser.new CountedInput(xml))));
             return new Parsed(parser.messageName, parser.roots.getFirst());
         } catch (SAXParseException e) {
             throw new MalformedException("line " + e.getLineNumber() + ": " + inPlainWords(e));
@@ -122,25 +171,24 @@ final class MessageParser extends XMLFilterImpl {
                 elements <= MAX_ELEMENTS && open.size() < MAX_DEPTH,
                 "it has too many elements, or they nest too deeply");
         // The validator would split a list into strings that take many times its size.
-        int attributeChars = IntStream.range(0, attributes.getLength())
-                .map(index -> attributes.getValue(index).length())
-                .sum();
-        require(attributeChars <= MAX_TEXT_CHARS, "an element's attributes are too long");
-        countName(qualifiedName);
+        int attributeChars = 0;
         for (int index = 0; index < attributes.getLength(); index++) {
+            attributeChars += attributes.getValue(index).length();
             countName(attributes.getQName(index));
         }
+        require(attributeChars <= MAX_TEXT_CHARS, "an element's attributes are too long");
+        countName(qualifiedName);
         super.startElement(namespace, name, qualifiedName, attributes);
         // A type of the sender's choosing could make a number of the signature.
         boolean isSignature = name.equals("ElctrncSgntr") && attributes.getLength() == 0;
+        String type = attributes.getValue(XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI, "type");
         open.push(new Open(
                 isSignature ? MAX_SIGNATURE_CHARS : MAX_TEXT_CHARS,
-                NAME_TYPE
-                        .matcher(String.valueOf(
-                                attributes.getValue(XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI, "type")))
-                        .find(),
+                type != null && NAME_TYPE.matcher(type).find(),
                 Objects.requireNonNullElse(attributes.getValue("", "Ccy"), ""),
-                new ArrayList<>()));
+                new ArrayList<>(),
+                new Held(elements - 1, heldBytesAtLastTag)));
+        heldBytesAtLastTag = heldBytes;
         text.setLength(0);
     }
 
@@ -158,12 +206,16 @@ final class MessageParser extends XMLFilterImpl {
         if (ended.holdsAName) {
             countName(text.toString());
         }
-        (open.isEmpty() ? roots : open.element().children)
-                .add(new ParsedElement(
-                        name,
-                        ended.children.isEmpty() ? text.toString() : "",
-                        ended.currency,
-                        List.copyOf(ended.children)));
+        List<ParsedElement> siblings = open.isEmpty() ? roots : open.element().children;
+        var element = new ParsedElement(
+                name, ended.children.isEmpty() ? text.toString() : "", ended.currency, List.copyOf(ended.children));
+        if (parts.take(open.size(), element, siblings)) {
+            elements = ended.before.elements;
+            heldBytes = ended.before.bytes;
+        } else {
+            siblings.add(element);
+        }
+        heldBytesAtLastTag = heldBytes;
         text.setLength(0);
     }
 

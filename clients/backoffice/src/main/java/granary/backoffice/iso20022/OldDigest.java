@@ -4,7 +4,7 @@ import granary.backoffice.iso20022.AccountName.Scheme;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import java.util.Iterator;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -24,28 +24,30 @@ final class OldDigest {
             "Nm",
             "Othr/Id");
 
-    private OldDigest() {}
+    private final MessageDigest digest = HashDomain.LEAF.begin();
+    private List<String> debtorsBank = List.of();
+    private AccountName debtor = new AccountName(Scheme.LEDGER, "");
 
-    /** The transfers are those that were read from the message. */
-    static Hash of(ParsedElement message, List<CreditTransfer> transfers) {
+    void beginBlock(ParsedElement block) {
+        debtorsBank = bank(block, "DbtrAgt").toList();
+        debtor = account(block, "DbtrAcct", false);
+    }
+
+    /** The transfer is the one that was read from the payment. */
+    void add(ParsedElement payment, CreditTransfer asked) {
+        AccountName creditor =
+                account(payment, "CdtrAcct", !bank(payment, "CdtrAgt").allMatch(debtorsBank::contains));
         var out = new LayoutWriter();
-        Iterator<CreditTransfer> next = transfers.iterator();
-        message.all("PmtInf").forEach(block -> {
-            List<String> bank = bank(block, "DbtrAgt").toList();
-            AccountName debtor = account(block, "DbtrAcct", false);
-            block.all("CdtTrfTxInf").forEach(payment -> {
-                CreditTransfer asked = next.next();
-                AccountName creditor =
-                        account(payment, "CdtrAcct", !bank(payment, "CdtrAgt").allMatch(bank::contains));
-                asked.labels().writeGeneratorsIds(out);
-                out.text(asked.endToEndId()).text(asked.reference().remittance());
-                Stream.of(debtor, creditor)
-                        .forEach(name -> out.text(name.scheme().name()).text(name.id()));
-                out.text(asked.amount().stripTrailingZeros().toPlainString()).text(asked.currency());
-                out.flag(asked.unsupported().isPresent());
-            });
-        });
-        return HashDomain.LEAF.hash(out.toArray());
+        asked.labels().writeGeneratorsIds(out);
+        out.text(asked.endToEndId()).text(asked.reference().remittance());
+        Stream.of(debtor, creditor)
+                .forEach(name -> out.text(name.scheme().name()).text(name.id()));
+        out.text(asked.amount().stripTrailingZeros().toPlainString()).text(asked.currency());
+        digest.update(out.flag(asked.unsupported().isPresent()).toArray());
+    }
+
+    Hash finish() {
+        return Hash.at(digest.digest(), 0);
     }
 
     private static AccountName account(ParsedElement parent, String name, boolean atAnotherBank) {

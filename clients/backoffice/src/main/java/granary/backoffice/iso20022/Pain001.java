@@ -1,11 +1,13 @@
 package granary.backoffice.iso20022;
 
 import granary.backoffice.iso20022.AccountName.Scheme;
-import granary.backoffice.iso20022.Rejection.Reason;
 import granary.protocol.codec.MalformedException;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -17,8 +19,21 @@ import java.util.stream.Stream;
  * here hardly differ among the versions.
  */
 public final class Pain001 {
-    public static final int MAX_BYTES = 16 << 20;
-    public static final int MAX_TRANSFERS = 10_000;
+    /** Leaves each payment room for names and addresses, indented. */
+    public static final int MAX_BYTES = 160 << 20;
+
+    /** The payments of one file. */
+    public static final int MAX_TRANSFERS = 100_000;
+
+    /** The remittance texts of one file, which are held until its report is written. */
+    public static final int MAX_TEXT_CHARS = 16 << 20;
+
+    /**
+     * What has been kept of a file that is being read.
+     *
+     * @param xmlBytes the length of the XML that is held as a tree
+     */
+    public record Size(int payments, int blocks, long textChars, int xmlBytes) {}
 
     /** The proprietary scheme by which a file says that a number is the ledger's, whatever bank it names. */
     static final String LEDGER_SCHEME = "GRANARY";
@@ -31,49 +46,43 @@ public final class Pain001 {
             .toList();
     private static final Pattern SPACES = Pattern.compile("[\\s\\p{Cc}]+");
 
-    /**
-     * The terms that a {@code PmtInf} sets for all its payments. They are read once, because each search of a block
-     * scans all its payments.
-     */
-    private record BlockTerms(
+    /** The terms that a {@code PmtInf} sets for all its payments. The schema puts them before the first. */
+    record BlockTerms(
             String id, AccountName debtor, BankAgent bank, RequestedDate date, Optional<String> unsupported) {}
 
     private Pain001() {}
 
-    /** Throws a {@link MalformedException} if the XML is not such a message, or is too large. */
     public static PaymentInitiation read(byte[] xml) {
-        MalformedException.require(xml.length <= MAX_BYTES, "a payment file has at most 16 MiB");
-        MessageParser.Parsed parsed = MessageParser.parse(xml, VERSIONS);
-        ParsedElement message = parsed.document().get("CstmrCdtTrfInitn");
-        MalformedException.require(
-                message.all("PmtInf/CdtTrfTxInf").count() <= MAX_TRANSFERS,
-                "a payment file has at most 10,000 payments");
-        List<CreditTransfer> transfers =
-                message.all("PmtInf").flatMap(Pain001::transfers).toList();
-        Optional<Rejection> miscount = Stream.concat(
-                        miscounts("the group header", message.get("GrpHdr"), message.all("PmtInf/CdtTrfTxInf")),
-                        message.all("PmtInf")
-                                .flatMap(block ->
-                                        miscounts("PmtInf " + id(block, "PmtInfId"), block, block.all("CdtTrfTxInf"))))
-                .findFirst();
-        return new PaymentInitiation(
-                parsed.name(), label(message, "GrpHdr/MsgId"), transfers, miscount, OldDigest.of(message, transfers));
+        return read(new ByteArrayInputStream(xml), _ -> {});
+    }
+
+    /**
+     * Throws a {@link MalformedException} as soon as the XML proves to be no such message, or too large.
+     *
+     * @param room hears of the file's growth, and may throw to stop it
+     */
+    public static PaymentInitiation read(InputStream xml, Consumer<Size> room) {
+        var payments = new PaymentCollector(room);
+        return payments.finish(MessageParser.parse(xml, VERSIONS, payments));
+    }
+
+    public static void requireLength(long bytes) {
+        MalformedException.require(bytes <= MAX_BYTES, "a payment file has at most 160 MiB");
     }
 
     /** {@code ReqdExctnDt} is a date until version 07, and later a choice between a date and a time. */
-    private static Stream<CreditTransfer> transfers(ParsedElement block) {
+    static BlockTerms terms(ParsedElement block) {
         ParsedElement requested = block.get("ReqdExctnDt");
         ParsedElement date = requested.text().isEmpty() ? onlyChild(requested) : requested;
-        var terms = new BlockTerms(
+        return new BlockTerms(
                 label(block, "PmtInfId"),
                 account(block, "DbtrAcct", () -> Scheme.LEDGER),
                 BankAgent.in(block, "DbtrAgt"),
                 RequestedDate.in(date),
                 unsupported(block));
-        return block.all("CdtTrfTxInf").map(payment -> transfer(terms, payment));
     }
 
-    private static CreditTransfer transfer(BlockTerms block, ParsedElement payment) {
+    static CreditTransfer transfer(BlockTerms block, ParsedElement payment) {
         ParsedElement amount = amount(payment);
         return new CreditTransfer(
                 new CreditTransfer.Labels(
@@ -89,14 +98,14 @@ public final class Pain001 {
                 block.unsupported.or(() -> unsupported(payment)));
     }
 
-    private static String id(ParsedElement parent, String path) {
+    static String id(ParsedElement parent, String path) {
         return parent.text(path)
                 .filter(text -> text.length() <= PaymentReference.MAX_ID_CHARS)
                 .orElseThrow(() -> new MalformedException(path + " must have 1 to 35 characters"));
     }
 
     /** Returns an id as it was sent, unless its spaces make it too long for a report. */
-    private static String label(ParsedElement parent, String path) {
+    static String label(ParsedElement parent, String path) {
         String id = id(parent, path);
         String written = parent.get(path).written();
         return written.length() <= PaymentReference.MAX_ID_CHARS ? written : id;
@@ -160,19 +169,6 @@ public final class Pain001 {
             return Optional.of("nobody reads InstrForDbtrAgt before the ledger pays");
         }
         return blockOrPayment.find("Amt/EqvtAmt").map(_ -> "the ledger converts no currencies, so give InstdAmt");
-    }
-
-    private static Stream<Rejection> miscounts(String place, ParsedElement header, Stream<ParsedElement> payments) {
-        List<BigDecimal> amounts =
-                payments.map(payment -> new BigDecimal(amount(payment).text())).toList();
-        BigDecimal sum = amounts.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
-        return Stream.concat(
-                header.text("NbOfTxs").filter(count -> !count.matches("0*" + amounts.size())).stream()
-                        .map(_ -> Reason.INVALID_NUMBER_OF_TRANSACTIONS.because(
-                                "NbOfTxs of %s should be %d".formatted(place, amounts.size()))),
-                header.text("CtrlSum").filter(given -> new BigDecimal(given).compareTo(sum) != 0).stream()
-                        .map(_ -> Reason.INVALID_CONTROL_SUM.because(
-                                "CtrlSum of %s should be %s".formatted(place, sum.toPlainString()))));
     }
 
     private static ParsedElement onlyChild(ParsedElement choice) {

@@ -11,6 +11,7 @@ import com.prowidesoftware.swift.model.mx.dic.StatusReasonInformation12;
 import granary.protocol.codec.LayoutWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +26,19 @@ public final class Pain002 {
 
     private static final MessageWriter<CustomerPaymentStatusReportV10> WRITER =
             new MessageWriter<>(CustomerPaymentStatusReportV10.class, "CstmrPmtStsRpt");
+
+    /** The model has no setters for its lists. */
+    private static final class Message extends CustomerPaymentStatusReportV10 {
+        Message(List<OriginalPaymentInstruction32> blocks) {
+            orgnlPmtInfAndSts = blocks;
+        }
+    }
+
+    private static final class Block extends OriginalPaymentInstruction32 {
+        Block(List<PaymentTransaction105> payments) {
+            txInfAndSts = payments;
+        }
+    }
 
     private Pain002() {}
 
@@ -41,19 +55,19 @@ public final class Pain002 {
                 .setOrgnlNbOfTxs(Integer.toString(file.transfers().size()))
                 .setGrpSts(report.code());
         report.rejection().map(Pain002::reason).ifPresent(group::addStsRsnInf);
-        var message = new CustomerPaymentStatusReportV10()
+        Map<String, List<Integer>> blocks = IntStream.range(0, report.statuses().size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        place -> file.transfers().get(place).labels().blockId(),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        var message = new Message(new MappedList<>(
+                        List.copyOf(blocks.entrySet()), block -> block(block.getKey(), block.getValue(), report)))
                 .setGrpHdr(new GroupHeader86()
                         .setMsgId(idOf(report))
                         .setCreDtTm(MessageWriter.time(nowMillis))
                         .setInitgPty(new PartyIdentification135().setNm("Granary Ledger")))
                 .setOrgnlGrpInfAndSts(group);
-        IntStream.range(0, report.statuses().size())
-                .boxed()
-                .collect(Collectors.groupingBy(
-                        place -> file.transfers().get(place).labels().blockId(),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .forEach((blockId, places) -> message.addOrgnlPmtInfAndSts(block(blockId, places, report)));
         return WRITER.document(file.messageName().endsWith(".03") ? "pain.002.001.03" : "pain.002.001.10", message);
     }
 
@@ -69,13 +83,13 @@ public final class Pain002 {
     }
 
     private static OriginalPaymentInstruction32 block(String blockId, List<Integer> places, StatusReport report) {
-        var block = new OriginalPaymentInstruction32()
+        return new Block(new MappedList<>(
+                        places,
+                        place -> payment(
+                                report.file().transfers().get(place),
+                                report.statuses().get(place))))
                 .setOrgnlPmtInfId(blockId)
-                .setPmtInfSts(StatusReport.codeOf(
-                        places.stream().map(report.statuses()::get).toList()));
-        places.forEach(place -> block.addTxInfAndSts(
-                payment(report.file().transfers().get(place), report.statuses().get(place))));
-        return block;
+                .setPmtInfSts(StatusReport.codeOf(new MappedList<>(places, report.statuses()::get)));
     }
 
     private static PaymentTransaction105 payment(CreditTransfer transfer, PaymentStatus status) {

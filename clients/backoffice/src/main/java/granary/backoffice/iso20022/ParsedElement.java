@@ -1,5 +1,6 @@
 package granary.backoffice.iso20022;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,15 +16,12 @@ record ParsedElement(String name, String written, String currency, List<ParsedEl
     }
 
     Stream<ParsedElement> all(String path) {
-        Stream<ParsedElement> found = Stream.of(this);
-        for (String step : path.split("/", -1)) {
-            found = found.flatMap(parent -> parent.children.stream()).filter(child -> child.name.equals(step));
-        }
-        return found;
+        return matches(path).stream();
     }
 
     Optional<ParsedElement> find(String path) {
-        return all(path).findFirst();
+        List<ParsedElement> found = matches(path);
+        return found.isEmpty() ? Optional.empty() : Optional.of(found.getFirst());
     }
 
     /** Returns an element that the schema requires. */
@@ -34,5 +32,25 @@ record ParsedElement(String name, String written, String currency, List<ParsedEl
     /** Returns empty if the element is missing or blank. */
     Optional<String> text(String path) {
         return find(path).map(ParsedElement::text).filter(found -> !found.isEmpty());
+    }
+
+    private List<ParsedElement> matches(String path) {
+        var found = new ArrayList<ParsedElement>();
+        collect(path, 0, found);
+        return found;
+    }
+
+    /** Each payment is searched some forty times, so this makes neither strings nor streams. */
+    private void collect(String path, int start, List<ParsedElement> found) {
+        for (ParsedElement child : children) {
+            if (path.startsWith(child.name, start)) {
+                int end = start + child.name.length();
+                if (end == path.length()) {
+                    found.add(child);
+                } else if (path.charAt(end) == '/') {
+                    child.collect(path, end + 1, found);
+                }
+            }
+        }
     }
 }

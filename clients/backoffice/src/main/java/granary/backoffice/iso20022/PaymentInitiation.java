@@ -3,11 +3,14 @@ package granary.backoffice.iso20022;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A parsed {@code pain.001} payment file, as {@link Pain001} returns it.
@@ -22,6 +25,7 @@ public record PaymentInitiation(
         String sentMessageId,
         List<CreditTransfer> transfers,
         Optional<Rejection> miscount,
+        Hash digest,
         Hash oldDigest) {
     /** It goes into payment keys. Most generators count their ids up, so most files are in this order already. */
     private static final Comparator<CreditTransfer> ORDER = Comparator.<CreditTransfer>comparingInt(
@@ -35,14 +39,23 @@ public record PaymentInitiation(
 
     /** Hashes what the file would pay, and when. Two files with one message id and one meaning are the same file. */
     public Hash meaning() {
-        return HashDomain.LEAF.hash(out -> sortedPositions().forEach(position -> out.put(transfers.get(position))));
+        return hashOf(sortedPositions().stream().map(transfers::get), CreditTransfer::write);
     }
 
     /** Hashes the payments as they are listed and labelled, without their dates. It names their keys. */
-    public Hash digest() {
-        var out = new LayoutWriter();
-        transfers.forEach(payment -> payment.writeAsListed(out));
-        return HashDomain.LEAF.hash(out.toArray());
+    static Hash digestOf(List<CreditTransfer> transfers) {
+        return hashOf(transfers.stream(), CreditTransfer::writeAsListed);
+    }
+
+    /** A large file's layout is never held whole. */
+    private static Hash hashOf(Stream<CreditTransfer> payments, BiConsumer<CreditTransfer, LayoutWriter> layout) {
+        MessageDigest digest = HashDomain.LEAF.begin();
+        payments.forEachOrdered(payment -> {
+            var out = new LayoutWriter();
+            layout.accept(payment, out);
+            digest.update(out.toArray());
+        });
+        return Hash.at(digest.digest(), 0);
     }
 
     /** Returns the payments' positions, in an order that does not depend on the file's. */

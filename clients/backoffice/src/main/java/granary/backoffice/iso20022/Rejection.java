@@ -27,6 +27,7 @@ public record Rejection(String code, String detail) implements Encodable {
         DUPLICATION("AM05"),
         INVALID_CONTROL_SUM("AM10"),
         INVALID_AMOUNT("AM12"),
+        AMOUNT_EXCEEDS_AGREED_LIMIT("AM14"),
         INVALID_NUMBER_OF_TRANSACTIONS("AM18"),
         EXECUTION_DATE_TOO_FAR_IN_FUTURE("CH03"),
         DUPLICATE_MESSAGE_ID("DU01"),

@@ -4,8 +4,12 @@ import granary.client.keys.KeyView;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The marks by which a run shows which payers and payees it pays. Amounts and references are left out, since those are
@@ -29,7 +33,7 @@ record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
 
     /** Returns a payment whose pair another run has marked. */
     Optional<Payment> contested(List<Payment> payments, KeyView view) {
-        return payments.parallelStream()
+        return oneForEachPair(payments).parallelStream()
                 .filter(payment -> {
                     PaymentKey pair = names.pair(payment);
                     return isOthers(pair, view) || view.find(names.shared(pair)).isPresent();
@@ -42,7 +46,15 @@ record PairMarks(RunLog log, RunKeys names, PaymentKey run, PaymentKey oldRun) {
     }
 
     private List<PaymentKey> pairsOf(List<Payment> payments) {
-        return payments.parallelStream().map(names::pair).toList();
+        return oneForEachPair(payments).parallelStream().map(names::pair).toList();
+    }
+
+    private static List<Payment> oneForEachPair(List<Payment> payments) {
+        Map<Long, Set<Long>> payees = new HashMap<>();
+        return payments.stream()
+                .filter(payment -> payees.computeIfAbsent(payment.from(), _ -> new HashSet<>())
+                        .add(payment.to()))
+                .toList();
     }
 
     private boolean isOthers(PaymentKey pair, KeyView view) {

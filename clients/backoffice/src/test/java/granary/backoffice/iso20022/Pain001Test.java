@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.prowidesoftware.swift.model.mx.MxPain00100109;
 import granary.backoffice.iso20022.AccountName.Scheme;
 import granary.protocol.codec.MalformedException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TimeZone;
@@ -141,8 +143,9 @@ class Pain001Test {
 
         assertThat(read(FILE.replace(PAYMENT, escaped.repeat(10_000))).transfers())
                 .hasSize(10_000);
-        assertRefused(FILE.replace(PAYMENT, PAYMENT.repeat(10_001)), "10,000 payments");
-        assertRefused(FILE + " ".repeat(Pain001.MAX_BYTES), "16 MiB");
+        assertRefused(FILE + " ".repeat(MessageParser.MAX_HELD_BYTES + (1 << 16)), "16 MiB");
+        assertRefused(
+                FILE.replace(PAYMENT, PAYMENT.replace("lot 9", "9".repeat(2000)).repeat(8400)), "remittance text");
         assertRefused(FILE.replace("1250.50", "9".repeat(3000)), "too long");
         assertRefused(FILE.replace("</PmtInf>", envelope.formatted("<a/>".repeat(1_000_000))), "too many elements");
         assertRefused(FILE.replace("</PmtInf>", envelope.formatted("<a>".repeat(40) + "</a>".repeat(40))), "deeply");
@@ -226,6 +229,23 @@ class Pain001Test {
                         .getFirst()
                         .creditor())
                 .isEqualTo(new AccountName(taken, "10075"));
+    }
+
+    @Test
+    void theLargestFileIsReadWithoutHoldingItsXmlAndOneMorePaymentIsRefused() {
+        var sizes = new ArrayList<Pain001.Size>();
+        var xml = new ByteArrayInputStream(
+                FILE.replace(PAYMENT, PAYMENT.repeat(100_001)).getBytes(StandardCharsets.UTF_8));
+
+        assertThatThrownBy(() -> Pain001.read(xml, sizes::add)).hasMessageContaining("100,000 payments");
+
+        assertThat(sizes.getLast().payments()).isGreaterThan(99_900);
+        assertThat(sizes).allMatch(size -> size.xmlBytes() < 1 << 16);
+    }
+
+    @Test
+    void aFileThatAnnouncesTooManyPaymentsIsNotReadFurther() {
+        assertRefused(FILE.replace("<NbOfTxs>1", "<NbOfTxs>100001").replace(PAYMENT, "<<"), "NbOfTxs is 100001");
     }
 
     @Test

@@ -1,11 +1,19 @@
 package granary.gateway.access;
 
-/** The caller of an HTTP request, named after its token. All who show no valid token count as one anonymous caller. */
-public record ApiCaller(String name, TokenGrant grant) {
+/**
+ * The caller of an HTTP request, named after its token. All who show no valid token count as one anonymous caller.
+ *
+ * @param sha256 the hash of an issued token, and otherwise empty
+ */
+public record ApiCaller(String name, TokenGrant grant, String sha256) {
     static final String ANONYMOUS = "anonymous";
 
     /** The holder of the token that the gateway makes for itself. */
     static final ApiCaller OPERATOR = new ApiCaller("operator", TokenGrant.unlimited(Permission.SIGN));
+
+    public ApiCaller(String name, TokenGrant grant) {
+        this(name, grant, "");
+    }
 
     public static ApiCaller anonymous(Permission right) {
         return new ApiCaller(ANONYMOUS, TokenGrant.unlimited(right));

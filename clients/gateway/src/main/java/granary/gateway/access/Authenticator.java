@@ -47,7 +47,7 @@ public final class Authenticator {
         }
         return recordOf(token)
                 .map(found -> identity(
-                        new ApiCaller(found.name(), found.grant()),
+                        new ApiCaller(found.name(), found.grant(), sha256),
                         found.isValidAt(Instant.now())
                                 && !tokens.isRetired(sha256)
                                 && !revocations.isKnownRevoked(sha256)))
@@ -66,7 +66,7 @@ public final class Authenticator {
     }
 
     public boolean isOpenToAll(Permission needed) {
-        return anonymous.grant().right().includes(needed);
+        return anonymous.grant().may(needed);
     }
 
     private Identity identity(ApiCaller holder, boolean valid) {

@@ -5,9 +5,11 @@ import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -32,17 +34,14 @@ public record IssuedToken(
     }
 
     public ObjectNode toJson() {
-        ObjectNode json = JsonNodeFactory.instance
-                .objectNode()
-                .put("name", name)
-                .put("sha256", sha256)
-                .put("may", grant.right().toString());
+        ObjectNode json =
+                JsonNodeFactory.instance.objectNode().put("name", name).put("sha256", sha256);
+        grant.rights().stream().sorted().map(Permission::toString).forEach(json.putArray("rights")::add);
         ArrayNode accounts = json.arrayNode();
         grant.accounts().stream().sorted().forEach(accounts::add);
         json.set("accounts", accounts.isEmpty() ? json.stringNode(UNLIMITED) : accounts);
-        ObjectNode ceilings = json.objectNode();
-        new TreeMap<>(grant.ceilings()).forEach((asset, most) -> ceilings.put(asset.toString(), most.toPlainString()));
-        json.set("ceilings", ceilings.isEmpty() ? json.stringNode(UNLIMITED) : ceilings);
+        json.set("ceilings", toJson(grant.ceilings()));
+        json.set("daily", toJson(grant.daily()));
         return json.put("made", made.toString())
                 .put("expires", expires.map(Instant::toString).orElse(null))
                 .put("revoked", revoked.map(Instant::toString).orElse(null));
@@ -50,17 +49,19 @@ public record IssuedToken(
 
     /** Every field must be there and of its type, so that damage to the file cannot lift a limit. */
     static IssuedToken read(String name, JsonNode json) {
+        boolean isOfRelease02 = json.has("may") && !json.has("rights");
         var grant = new TokenGrant(
-                Permission.valueOf(json.required("may").stringValue().toUpperCase(Locale.ROOT)),
+                (isOfRelease02
+                                ? Stream.of(json.get("may"))
+                                : json.required("rights").asArray().valueStream())
+                        .map(right -> Permission.valueOf(right.stringValue().toUpperCase(Locale.ROOT)))
+                        .collect(Collectors.toSet()),
                 limit(json.required("accounts")).stream()
                         .flatMap(accounts -> accounts.asArray().valueStream())
                         .map(JsonNode::longValue)
                         .collect(Collectors.toSet()),
-                limit(json.required("ceilings")).stream()
-                        .flatMap(ceilings -> ceilings.asObject().propertyStream())
-                        .collect(Collectors.toMap(
-                                ceiling -> AssetId.parse(ceiling.getKey()),
-                                ceiling -> new BigDecimal(ceiling.getValue().stringValue()))));
+                amounts(json.required("ceilings")),
+                isOfRelease02 ? Map.of() : amounts(json.required("daily")));
         return new IssuedToken(
                 name,
                 json.required("sha256").stringValue(),
@@ -72,6 +73,20 @@ public record IssuedToken(
 
     IssuedToken revokedAt(Instant now) {
         return new IssuedToken(name, sha256, grant, made, expires, revoked.or(() -> Optional.of(now)));
+    }
+
+    private static JsonNode toJson(Map<AssetId, BigDecimal> amounts) {
+        ObjectNode json = JsonNodeFactory.instance.objectNode();
+        new TreeMap<>(amounts).forEach((asset, most) -> json.put(asset.toString(), most.toPlainString()));
+        return json.isEmpty() ? json.stringNode(UNLIMITED) : json;
+    }
+
+    private static Map<AssetId, BigDecimal> amounts(JsonNode value) {
+        return limit(value).stream()
+                .flatMap(amounts -> amounts.asObject().propertyStream())
+                .collect(Collectors.toMap(
+                        each -> AssetId.parse(each.getKey()),
+                        each -> new BigDecimal(each.getValue().stringValue())));
     }
 
     /** The absence of a limit is written out, so that taking the last item from a list cannot lift it. */

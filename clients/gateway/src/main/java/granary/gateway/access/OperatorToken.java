@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 
 /**
- * The operator's own token, which has no limits. The hash of the last one is kept beside it, so that a token whose file
+ * The operator's own token, which has no limits. The hash of the last one is kept in the gateway's data, so that a token whose file
  * was deleted or replaced is revoked.
  */
 public final class OperatorToken {
@@ -18,7 +18,7 @@ public final class OperatorToken {
     private final TokenStore tokens;
     private volatile String sha256 = "";
 
-    /** Reads the token, or makes one if there is none. */
+    /** Reads the token, or makes one if there is none and it is not shared with other replicas. */
     public OperatorToken(Path file, TokenStore tokens) {
         this.file = file;
         this.tokens = tokens;
@@ -38,6 +38,13 @@ public final class OperatorToken {
     }
 
     void replace() {
+        if (tokens.shared().isPresent()) {
+            if (sha256Of(file).equals(sha256)) {
+                throw new SetupException("the operator's token in " + file + " has been given up. Put a new one there");
+            }
+            adopt();
+            return;
+        }
         try {
             AtomicFile.write(file, HexFormat.of().formatHex(KeyFile.newSecret()) + "\n");
         } catch (IOException e) {
@@ -53,7 +60,7 @@ public final class OperatorToken {
 
     private void adopt() {
         String present = sha256Of(file);
-        Path record = file.resolveSibling("token.sha256");
+        Path record = tokens.folder().resolveSibling("token.sha256");
         try {
             String last = Files.exists(record) ? Files.readString(record).strip() : "";
             if (!last.equals(present)) {

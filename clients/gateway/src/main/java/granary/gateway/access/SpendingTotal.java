@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Adds up the amounts that one request would move, and checks them against its token's limits before anything is
+ * Adds up the amounts that one request would move, and checks it against its token's rights and limits before anything is
  * signed.
  */
 public final class SpendingTotal {
@@ -27,12 +27,24 @@ public final class SpendingTotal {
      * an account's asset, an asset's scale and a hold's terms.
      */
     public void add(TransactionBody body, ProofBundle proofBundle) {
+        for (Operation operation : body.operations()) {
+            grant.require(OperationRights.neededFor(operation));
+            if (operation instanceof Operation.ReleaseHold
+                    && !grant.may(Permission.FREEZE)
+                    && !grant.isLimited()
+                    && proofBundle.epoch().members().stream()
+                            .anyMatch(member -> body.signers().contains(member.clientKey()))) {
+                throw new NotGrantedException(
+                        "a member's signature on a release gets past a freeze, so it needs the right to freeze");
+            }
+        }
         if (!grant.isLimited()) {
             return;
         }
         for (Operation operation : body.operations()) {
             switch (operation) {
                 case Operation.Transfer(long from, var _, long amount) -> add(from, from, amount, proofBundle);
+                case Operation.Return back -> add(back.from(), back.from(), back.amount(), proofBundle);
                 case Operation.PlaceHold terms -> {
                     requireNotForMember(body, terms, proofBundle);
                     add(terms.from(), terms.from(), terms.amount(), proofBundle);
@@ -46,13 +58,13 @@ public final class SpendingTotal {
                     requireNotForMember(body, terms, proofBundle);
                     add(terms.releaser(), terms.from(), terms.amount(), proofBundle);
                 }
+                case Operation.Issue issue -> add(issue.to(), issue.asset(), issue.amount(), proofBundle);
+                case Operation.Redeem redeem -> add(redeem.from(), redeem.asset(), redeem.amount(), proofBundle);
                 case Operation.DefineAsset _,
-                        Operation.Issue _,
-                        Operation.Redeem _,
                         Operation.OpenAccount _,
                         Operation.SetStatus _,
-                        Operation.Rekey _ ->
-                    throw new NotGrantedException("a token with limits may sign only transfers and holds");
+                        Operation.Rekey _,
+                        Operation.IssuerControl _ -> {}
             }
         }
         grant.requireAccount(body.origin());
@@ -61,6 +73,13 @@ public final class SpendingTotal {
     /** Counts an amount that moves by the signature of that account. The amount must be above zero. */
     public void add(long signer, AssetId asset, BigDecimal amount) {
         grant.requireAccount(signer);
+        if (!grant.isLimited()) {
+            return;
+        }
+        if (!grant.daily().isEmpty()) {
+            var _ = DailyLimits.limitIn(grant.daily(), asset);
+        }
+        BigDecimal total = totals.merge(asset, amount, BigDecimal::add);
         if (grant.ceilings().isEmpty()) {
             return;
         }
@@ -68,11 +87,15 @@ public final class SpendingTotal {
         if (ceiling == null) {
             throw new NotGrantedException("this token has ceilings, and none for " + asset + ", so it may move none");
         }
-        BigDecimal total = totals.merge(asset, amount, BigDecimal::add);
         if (total.compareTo(ceiling) > 0) {
             throw new NotGrantedException("that makes %s %s, and this token may move at most %s in one request"
                     .formatted(total.toPlainString(), asset, ceiling.toPlainString()));
         }
+    }
+
+    /** Returns what has been counted for a token with limits. Whoever signs must have its daily limits charged with that. */
+    public Map<AssetId, BigDecimal> totals() {
+        return Map.copyOf(totals);
     }
 
     /** The member's signature would take one of the places that are kept for it, or get past a freeze of the releaser. */
@@ -84,7 +107,10 @@ public final class SpendingTotal {
     }
 
     private void add(long signer, long holder, long minorUnits, ProofBundle proofBundle) {
-        AssetId asset = proofBundle.account(holder).asset();
+        add(signer, proofBundle.account(holder).asset(), minorUnits, proofBundle);
+    }
+
+    private void add(long signer, AssetId asset, long minorUnits, ProofBundle proofBundle) {
         add(signer, asset, BigDecimal.valueOf(minorUnits, proofBundle.scale(asset)));
     }
 }

@@ -29,8 +29,11 @@ import tools.jackson.databind.json.JsonMapper;
  * Stores the API tokens that an operator has made, one file for each. A token contains its own name, and its file is
  * read for every request. So a token that another process creates or revokes takes effect at once. The folder can be
  * copied to the member's other gateways, and {@link Revocations} keeps any copy from reviving a token.
+ *
+ * @param shared a read-only folder of further tokens. A file in {@code folder} outranks one there, which is how one of
+ *     those is marked as revoked
  */
-public record TokenStore(Path folder) {
+public record TokenStore(Path folder, Optional<Path> shared) {
     static final String SHA256 = "[0-9a-f]{64}";
 
     private static final String NAME = "[a-z0-9][a-z0-9-]{0,39}";
@@ -40,11 +43,20 @@ public record TokenStore(Path folder) {
     /** An empty file, named by a hash, stands for a revoked token until the ledger has its note. */
     private static final String RETIRED = ".retired";
 
+    public TokenStore(Path folder) {
+        this(folder, Optional.empty());
+    }
+
     /**
      * Returns the new token, which cannot be shown again. A name is never reused, so that the access log is
      * unambiguous.
      */
     public String create(String name, TokenGrant grant, Optional<Instant> expires) {
+        if (shared.isPresent()) {
+            throw new SetupException(
+                    "no other replica would know a token that is made here. Make it in the member's own folder, and add its file to "
+                            + shared.get());
+        }
         if (List.of(ApiCaller.ANONYMOUS, ApiCaller.OPERATOR.name()).contains(name)) {
             throw new SetupException("the gateway itself uses the name '" + name + "'. Choose another");
         }
@@ -94,7 +106,7 @@ public record TokenStore(Path folder) {
     }
 
     List<String> retired() {
-        return namesEndingIn(RETIRED);
+        return namesIn(folder, RETIRED);
     }
 
     void forgetRetired(String sha256) {
@@ -106,10 +118,13 @@ public record TokenStore(Path folder) {
     }
 
     List<String> names() {
-        return namesEndingIn(SUFFIX);
+        return Stream.concat(Stream.of(folder), shared.stream())
+                .flatMap(place -> namesIn(place, SUFFIX).stream())
+                .distinct()
+                .toList();
     }
 
-    private List<String> namesEndingIn(String suffix) {
+    private static List<String> namesIn(Path folder, String suffix) {
         try (Stream<Path> files = Files.list(folder)) {
             return files.map(file -> file.getFileName().toString())
                     .filter(file -> file.endsWith(suffix))
@@ -142,7 +157,11 @@ public record TokenStore(Path folder) {
     }
 
     Optional<IssuedToken> find(String name) {
-        Path file = fileOf(name);
+        Path own = fileOf(name);
+        return read(name, own).or(() -> shared.flatMap(place -> read(name, place.resolve(own.getFileName()))));
+    }
+
+    private static Optional<IssuedToken> read(String name, Path file) {
         try {
             return Optional.of(IssuedToken.read(name, JsonMapper.shared().readTree(Files.readAllBytes(file))));
         } catch (NoSuchFileException _) {

@@ -22,15 +22,19 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.SignerUnavailableException;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BooleanNode;
@@ -74,18 +78,17 @@ public record CorrespondentRoutes(
                 wallet,
                 PublicKey.of(ApiCall.hex32("key", fields.text("key"))));
         var spending = new SpendingTotal(call.grant());
+        var keys = new ArrayList<TransactionKey>();
+        var moved = new HashMap<TransactionKey, Map<AssetId, BigDecimal>>();
         for (TransactionBody body : bodies) {
             Route route = signer.routeOf(body);
             call.grant().requireAccount(route.out());
             signer.admit(body, System.currentTimeMillis());
-            spending.add(
-                    route.out(),
-                    route.to(),
-                    BigDecimal.valueOf(Route.paymentIn(body).amount(), proofBundle.scale(route.to())));
+            BigDecimal amount = BigDecimal.valueOf(Route.paymentIn(body).amount(), proofBundle.scale(route.to()));
+            spending.add(route.out(), route.to(), amount);
+            keys.add(new TransactionKey(body.origin(), body.id(), body.hash()));
+            moved.put(keys.getLast(), Map.of(route.to(), amount));
         }
-        List<TransactionKey> keys = bodies.stream()
-                .map(body -> new TransactionKey(body.origin(), body.id(), body.hash()))
-                .toList();
         String caller = call.callerName();
         call.logRouteSignature(keys, lineBytes -> {
             if (!allowances.tryCharge(caller, keys, lineBytes, key -> runs(caller, key))) {
@@ -93,8 +96,10 @@ public record CorrespondentRoutes(
                         + " It gets more as they do, and within five minutes");
             }
         });
-        call.answer(Json.object()
-                .put("signature", HexFormat.of().formatHex(signer.sign().encode())));
+        String signature = HexFormat.of().formatHex(signer.sign().encode());
+        var charges = new SignatureCharges(services, call.dailyLimits(), moved);
+        charges.charge(call).ifPresent(use -> charges.giveBackUnpaid(caller, use));
+        call.answer(Json.object().put("signature", signature));
     }
 
     /** The payer takes a refusal for the owner's decision, which a damaged file is not. */

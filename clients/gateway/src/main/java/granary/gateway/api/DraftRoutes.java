@@ -5,6 +5,7 @@ import granary.client.trade.Draft;
 import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
+import granary.gateway.access.ConsentRight;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.ApiCall;
@@ -21,10 +22,10 @@ import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.TransactionId;
 import io.javalin.config.RoutesConfig;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -42,11 +43,13 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
         routes.post("/v1/drafts", admission.admit(RequestClass.DRAFTING, this::draft, "wait"));
         routes.post("/v1/drafts/explain", admission.admit(RequestClass.DRAFTING, call -> explain(call, draftIn(call))));
-        routes.post("/v1/drafts/sign", admission.admit(RequestClass.SIGNING_DRAFTS, this::sign));
+        routes.post("/v1/drafts/sign", admission.admitAnySigner(RequestClass.SIGNING_DRAFTS, this::sign));
     }
 
     private void draft(ApiCall call) throws InterruptedException {
-        RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "signers"));
+        RequestFields fields = call.body(List.of("operations", "reference", "memo", "opens", "deadline", "signers"));
+        Optional<Long> deadline =
+                fields.optionalText("deadline").map(time -> ApiCall.millis("deadline", time, Instant::toEpochMilli));
         Optional<TransactionId> chosen = fields.optionalText("opens")
                 .map(time ->
                         Draft.idOpeningAt(services.genesis(), ApiCall.millis("opens", time, Instant::toEpochMilli)));
@@ -60,7 +63,8 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
                 .seal()
                 .attestation()
                 .timeMillis();
-        TransactionId id = chosen.orElseGet(() -> TransactionId.at(nowMillis, new SecureRandom()));
+        TransactionId id = chosen.orElseGet(
+                () -> Draft.idClosingBy(services.genesis(), nowMillis, deadline.orElse(Long.MAX_VALUE)));
         if (id.closesMillis(services.genesis().timing()) < nowMillis) {
             throw Problem.BAD_REQUEST.because("a window that opens then has closed already");
         }
@@ -75,18 +79,22 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         if (!proofs.stream().allMatch(call.grant()::mayRead)) {
             call.grant().requireEveryAccount();
         }
-        explain(call, draft);
+        explain(call, deadline.map(draft::until).orElse(draft));
     }
 
     private void sign(ApiCall call) {
         Draft draft = draftIn(call);
-        new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
+        var spending = new SpendingTotal(call.grant());
+        spending.add(draft.body(), draft.proofBundle());
         List<Signer> signers = draft.signersIn(wallet);
         if (signers.isEmpty()) {
             throw Problem.NOT_A_SIGNER.because("the gateway holds none of the keys that this draft names");
         }
-        call.logSignatures(List.of(draft.key()));
-        explain(call, draft.signedBy(signers));
+        ConsentRight.require(call.grant(), draft.body(), signers, services.proofBundle(call));
+        call.logSignatures(draft.keys());
+        Draft signed = draft.signedBy(signers);
+        var _ = new SignatureCharges(services, call.dailyLimits(), Map.of(draft.key(), spending.totals())).charge(call);
+        explain(call, signed);
     }
 
     /**
@@ -94,13 +102,17 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
      * The proofs are collected, since one of absence shows a record that the draft does not name.
      */
     private static ProofBundle visibleTo(TokenGrant grant, ProofBundle whole, List<RecordProof> proofs) {
-        return new ProofBundle(whole.genesis(), whole::epoch, key -> {
-            if (key instanceof RecordKey.OfAccount(long number)) {
-                grant.requireAccount(number);
-            }
-            proofs.add(whole.proofOf(key));
-            return proofs.getLast();
-        });
+        return new ProofBundle(
+                whole.genesis(),
+                whole::epoch,
+                key -> {
+                    if (key instanceof RecordKey.OfAccount(long number)) {
+                        grant.requireAccount(number);
+                    }
+                    proofs.add(whole.proofOf(key));
+                    return proofs.getLast();
+                },
+                whole::entry);
     }
 
     private Draft draftIn(ApiCall call) {
@@ -119,7 +131,7 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         json.set("words", words.toJson());
         ArrayNode missing = json.putArray("missing");
         draft.missing().forEach(key -> missing.add(key.toString()));
-        if (missing.isEmpty()) {
+        if (missing.isEmpty() && !draft.hasDeadline()) {
             json.put("transaction", Json.base64(draft.transaction().bytes().array()));
         }
         call.answer(json.set("draft", draft.toJson()));

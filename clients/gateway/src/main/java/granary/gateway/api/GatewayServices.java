@@ -42,7 +42,15 @@ public record GatewayServices(
 
     ProofBundle proofBundle(ApiCall call) {
         ProofBundle whole = ProofBundle.from(genesis(), client, call::timeLeft);
-        return new ProofBundle(genesis(), whole::epoch, key -> call.grant().requireNoOthersHold(whole.proofOf(key)));
+        // An error about a return tells of the entry, so the token must be one that may read it.
+        return new ProofBundle(
+                genesis(),
+                whole::epoch,
+                key -> call.grant().requireNoOthersHold(whole.proofOf(key)),
+                (account, sequence) -> {
+                    call.grant().requireAccount(account.number());
+                    return whole.entry(account, sequence);
+                });
     }
 
     int memberNumbered(long number) {

@@ -5,6 +5,7 @@ import granary.backoffice.iso20022.IbanTable;
 import granary.client.FeedPosition;
 import granary.client.answer.AccountReading;
 import granary.client.answer.StatementAnswer;
+import granary.client.answer.StatementSize;
 import granary.client.file.PaymentFile;
 import granary.client.file.StatementFile;
 import granary.client.trade.Amounts;
@@ -20,12 +21,11 @@ import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.AssetId;
 import io.javalin.config.RoutesConfig;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -34,10 +34,12 @@ import tools.jackson.databind.node.ObjectNode;
 public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Supplier<IbanTable> ibans)
         implements RouteGroup {
     private static final int MAX_STATEMENT_ENTRIES = 25_000;
-    private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
-    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
-    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
-    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    /** A page never splits a block, so it may have this many entries if one block made them all. */
+    private static final int MAX_BLOCK_ENTRIES = 1 << 17;
+
+    /** What such a page takes at most. Its entries become JSON only as they are written. */
+    private static final long MAX_BLOCK_BYTES = 256 << 20;
 
     @Override
     public void addTo(RoutesConfig routes, RequestAdmission admission) {
@@ -52,6 +54,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
                         this::statement,
                         "from",
                         "to",
+                        "limit",
                         "format",
                         "floor",
                         "wait",
@@ -73,69 +76,23 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         call.answer(toJson(page, call::timeLeft));
     }
 
-    /**
-     * Streams a feed as server-sent events, with backpressure: the next page is not requested until the last has been
-     * written. So a slow reader holds one page and loses nothing, and the server's idle timeout drops a reader that has
-     * stopped. The stream ends when its token expires or is revoked.
-     */
     private void stream(ApiCall call) throws InterruptedException {
         call.grant().requireEveryAccount();
         int member = services.memberNumbered(call.pathNumber("member"));
-        long cursor = Optional.ofNullable(call.context().header("Last-Event-ID"))
-                .map(id -> ApiCall.number("Last-Event-ID", id))
-                .or(() -> call.queryNumber("cursor"))
-                .orElse(0L);
-        services.reads().awaitOwnFloor(call::timeLeft);
-        call.context().contentType("text/event-stream").header("X-Accel-Buffering", "no");
-        try {
-            OutputStream out = call.context().res().getOutputStream();
-            write(out, "retry: " + PAUSE.toMillis());
-
-            var position = new FeedPosition(cursor);
-            try {
-                while (call.isStillAdmitted()) {
-                    relay(call, out, member, position);
-                }
-            } catch (FeedPosition.GivenUpException e) {
-                // This id is no cursor, so a reader that reconnects by itself is refused.
-                write(
-                        out,
-                        "event: given-up\nid: given-up\ndata: " + Json.object().put("detail", e.getMessage()));
-            }
-        } catch (IOException _) {
-            // The reader has gone, which is how most streams end.
-            call.cutOff();
-        }
-    }
-
-    /** Always writes something, since only a write finds out that the reader has gone. */
-    private void relay(ApiCall call, OutputStream out, int member, FeedPosition position)
-            throws IOException, InterruptedException {
-        var keepAlive = new KeepAlive(LONGEST_SILENCE, () -> write(out, ": waiting for the ledger"));
-        try {
+        var position = new FeedPosition(FeedStream.cursorOf(call, ApiCall::number));
+        new FeedStream(call, services.reads()).run(() -> {
             // A stream never says that there is no more, so an old page only delays it.
-            FeedPage page = keepAlive.during(() -> position.read(cursor -> services.client()
+            FeedPage page = position.read(cursor -> services.client()
                     .atFloor()
-                    .feed(member, cursor, WAIT_FOR_NEWS, PAGE_TIMEOUT)
-                    .join()));
-            if (page.size() == 0) {
-                write(out, ": nothing new");
-                return;
-            }
-            if (!call.share().tryHold(2 * MemoryCosts.ENTRY_BYTES * page.size())) {
-                write(out, ": this caller has its share of the memory");
-                Thread.sleep(PAUSE);
-                return;
-            }
-            ObjectNode json = keepAlive.during(() -> toJson(page, () -> PAGE_TIMEOUT));
-            write(out, "event: entries\nid: " + page.nextCursor() + "\ndata: " + json);
-            position.pass(page.entries());
-        } catch (CompletionException _) {
-            write(out, ": the ledger has not answered");
-            Thread.sleep(PAUSE);
-        } finally {
-            call.share().hold(0);
-        }
+                    .feed(member, cursor, FeedStream.WAIT_FOR_NEWS, FeedStream.PAGE_TIMEOUT)
+                    .join());
+            return new FeedStream.Page(
+                    position.cursor(),
+                    page.nextCursor(),
+                    page.size(),
+                    () -> toJson(page, () -> FeedStream.PAGE_TIMEOUT),
+                    () -> position.pass(page.entries()));
+        });
     }
 
     private void statement(ApiCall call) throws InterruptedException {
@@ -158,6 +115,9 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
             throw Problem.BAD_REQUEST.because("'from' must not lie in the future");
         }
         AccountStatement statement = statement(call, number, fromMillis, toMillis);
+        if (statement.fromMillis() > fromMillis) {
+            call.linkToNext(Map.of("from", Json.time(fromMillis), "to", Json.time(statement.fromMillis())));
+        }
         if (format.equals("camt.053")) {
             call.streamXml(Camt053.of(statement, services.epoch(), ibans.get(), System.currentTimeMillis()));
             return;
@@ -166,22 +126,38 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         if (format.equals("csv")) {
             call.stream("text/csv; charset=utf-8", out -> file.writeCsv(call.carriedUpTo(services.epoch()), out));
         } else {
-            call.share().hold(MemoryCosts.ENTRY_BYTES * statement.entries().size());
+            call.share()
+                    .hold(Math.min(
+                            MAX_BLOCK_BYTES,
+                            MemoryCosts.ENTRY_BYTES * statement.entries().size()));
             call.stream("application/json", out -> file.writeJson(call.carriedUpTo(services.epoch()), out));
         }
     }
 
     private AccountStatement statement(ApiCall call, long number, long fromMillis, long toMillis)
             throws InterruptedException {
-        if (services.client()
-                        .statement(number, fromMillis, toMillis, MAX_STATEMENT_ENTRIES, call.timeLeft())
-                        .join()
-                instanceof StatementAnswer.Proven(AccountStatement statement)) {
+        Optional<Long> limit = call.queryNumber("limit");
+        if (limit.isPresent() && (limit.get() < 1 || limit.get() > MAX_STATEMENT_ENTRIES)) {
+            throw Problem.BAD_REQUEST.because("'limit' must be 1 to " + MAX_STATEMENT_ENTRIES);
+        }
+        int pageEntries = limit.map(Long::intValue).orElse(Integer.MAX_VALUE);
+        IntFunction<StatementAnswer> ofAtMost = most -> services.client()
+                .statement(number, fromMillis, toMillis, new StatementSize(pageEntries, most), call.timeLeft())
+                .join();
+        StatementAnswer answer = ofAtMost.apply(MAX_STATEMENT_ENTRIES);
+        if (limit.isPresent() && answer instanceof StatementAnswer.TooLong) {
+            call.share().hold(MAX_BLOCK_BYTES);
+            answer = ofAtMost.apply(MAX_BLOCK_ENTRIES);
+        }
+        if (answer instanceof StatementAnswer.Proven(AccountStatement statement)) {
             return statement;
         }
         throw Problem.TOO_LARGE.because(
-                "the period has more than %d entries: ask for shorter ones, or use the command line"
-                        .formatted(MAX_STATEMENT_ENTRIES));
+                limit.isPresent()
+                        ? "one block made more than %d of the entries: use the command line"
+                                .formatted(MAX_BLOCK_ENTRIES)
+                        : "the period has more than %d entries: give a 'limit', and follow each page's Link header"
+                                .formatted(MAX_STATEMENT_ENTRIES));
     }
 
     private void receipt(ApiCall call) throws InterruptedException {
@@ -225,7 +201,10 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
 
     private ObjectNode toJson(Entry entry, Supplier<Duration> timeLeft) {
         AssetId asset = scales.assetOf(entry.account(), timeLeft.get());
-        int scale = scales.scaleOf(asset, timeLeft.get());
+        return toJson(entry, asset, scales.scaleOf(asset, timeLeft.get()));
+    }
+
+    static ObjectNode toJson(Entry entry, AssetId asset, int scale) {
         ObjectNode json = Json.object()
                 .put("sequence", entry.sequence())
                 .put("account", entry.account())
@@ -240,11 +219,7 @@ public record HistoryRoutes(GatewayServices services, AssetScaleCache scales, Su
         if (entry.counterparty() != Entry.NOBODY) {
             json.put("counterparty", entry.counterparty());
         }
+        entry.returned().ifPresent(payment -> json.put("returns", payment.toString()));
         return Json.putKey(json, entry.transaction()).put("step", entry.step()).put("reference", entry.reference());
-    }
-
-    private static void write(OutputStream out, String event) throws IOException {
-        out.write((event + "\n\n").getBytes(StandardCharsets.UTF_8));
-        out.flush();
     }
 }

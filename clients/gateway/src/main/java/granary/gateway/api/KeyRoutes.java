@@ -1,5 +1,6 @@
 package granary.gateway.api;
 
+import granary.gateway.access.Permission;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.IdempotencyKey;
 import granary.gateway.http.MemoryCosts;
@@ -23,6 +24,7 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
     private record TokenCanceller(ApiCall call) implements RequestKeys.Canceller {
         @Override
         public void requireMayCancel(BulkOpening bulk) {
+            call.grant().require(Permission.PAY);
             if (bulk.payers().isEmpty()) {
                 call.grant().requireEveryAccount();
             }
@@ -43,7 +45,8 @@ public record KeyRoutes(GatewayServices services) implements RouteGroup {
                     path,
                     admission.admit(
                             RequestClass.READING, this::status, KEY, "wait", ApiCall.HANDOVERS, KeyVoucher.PARAMETER));
-            routes.delete(path, admission.admit(RequestClass.SIGNING, this::cancel, KEY, "wait", ApiCall.HANDOVERS));
+            routes.delete(
+                    path, admission.admitAnySigner(RequestClass.SIGNING, this::cancel, KEY, "wait", ApiCall.HANDOVERS));
         }
     }
 

@@ -4,6 +4,7 @@ import granary.client.keys.TimedSigning;
 import granary.client.trade.Draft;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
+import granary.gateway.access.ConsentRight;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.RequestFields;
@@ -31,6 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Operations that run together or not at all, as one transaction. */
 final class OperationsRequest implements PaymentRequest {
+    private static final Set<String> SIGNED_BY_ISSUER = Set.of(
+            "issue", "redeem", "set-restricted", "set-member-consent", "set-account-consent", "set-issuer-freeze");
+
     private final SigningMeans means;
     private final ApiCall call;
     private final JsonNode json;
@@ -85,15 +89,18 @@ final class OperationsRequest implements PaymentRequest {
                 proofBundle,
                 means.wallet(),
                 List.of());
-        new SpendingTotal(call.grant()).add(draft.body(), draft.proofBundle());
+        var spending = new SpendingTotal(call.grant());
+        spending.add(draft.body(), draft.proofBundle());
         List<Signer> signers = draft.signersIn(means.wallet());
+        ConsentRight.require(call.grant(), draft.body(), signers, proofBundle);
         if (signers.size() < draft.body().signers().size()) {
             // This throws, and names those who have not signed.
             var _ = draft.signedBy(signers).transaction();
         }
+        Claim charging = stamp.claim().withCharges(call.dailyLimits().chargesFor(spending.totals()));
         Optional<Claim> claim = mayTakeOtherNumbers(operations, proofBundle)
-                ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(stamp.claim(), guards))
-                : Optional.of(stamp.claim());
+                ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(charging, guards))
+                : Optional.of(charging);
         return claim.map(draft.body()::withClaim)
                 .map(body -> Transaction.signTogether(
                                 means.genesis(), List.of(body), TimedSigning.within(signers, call::timeLeft))
@@ -105,8 +112,7 @@ final class OperationsRequest implements PaymentRequest {
     public boolean mayHaveOrigin(long origin) {
         return Origins.member(origin, means.services().epoch()).isPresent()
                 || json.findValue("hold") != null
-                || json.findValuesAsString("type").contains("issue")
-                || json.findValuesAsString("type").contains("redeem")
+                || json.findValuesAsString("type").stream().anyMatch(SIGNED_BY_ISSUER::contains)
                 || numbersNamed().anyMatch(number -> number == origin);
     }
 
@@ -124,6 +130,13 @@ final class OperationsRequest implements PaymentRequest {
                 ((ObjectNode) filled.get(step))
                         .put("account", opening.account())
                         .remove("member");
+            }
+            // Release 0.2 signed this request, and knew only open assets.
+            if (body.operations().get(step) instanceof Operation.DefineAsset
+                    && body.isOfRelease02()
+                    && filled.get(step) instanceof ObjectNode definition
+                    && !definition.has("restricted")) {
+                definition.put("restricted", false);
             }
         }
         return OperationJson.read(filled, means.services().proofBundle(call)).equals(body.operations());
@@ -159,13 +172,14 @@ final class OperationsRequest implements PaymentRequest {
      */
     private Claim yieldingNumbers(Claim claim, List<PaymentKey> guards) {
         var guarded = new Claim(
-                claim.member(),
-                claim.log(),
-                claim.memberKey(),
-                claim.sinceMillis(),
-                Stream.concat(claim.keys().stream(), guards.stream()).toList(),
-                claim.fingerprint(),
-                claim.detail());
+                        claim.member(),
+                        claim.log(),
+                        claim.memberKey(),
+                        claim.sinceMillis(),
+                        Stream.concat(claim.keys().stream(), guards.stream()).toList(),
+                        claim.fingerprint(),
+                        claim.detail())
+                .withCharges(claim.charges());
         return labels.id().isEmpty() ? KeyChain.passingOnIfNumberIsTaken(guarded) : guarded;
     }
 

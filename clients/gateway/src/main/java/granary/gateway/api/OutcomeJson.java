@@ -109,6 +109,7 @@ final class OutcomeJson {
                 "another transaction has used this id, and may have made this very payment: find out before you pay again";
             case WRONG_KEY, UNKNOWN_ORIGIN ->
                 "this transaction moved nothing. If you chose its id, another may have used that id: find out before you pay again";
+            case OVER_LIMIT -> "nothing moved. GET /v1/token says what is left today";
             case WRONG_ASSET ->
                 "the accounts hold different assets, and nothing moved. To pay from one bank's money into another's, the gateway's operator adds a route: granary route --help";
             default -> "the ledger refused it, and nothing moved";

@@ -7,7 +7,6 @@ import granary.backoffice.files.FilePayer;
 import granary.backoffice.files.KeyState;
 import granary.backoffice.files.Mandate;
 import granary.backoffice.files.MessageState;
-import granary.backoffice.iso20022.CreditTransfer;
 import granary.backoffice.iso20022.IbanTable;
 import granary.backoffice.iso20022.Pain001;
 import granary.backoffice.iso20022.Pain002;
@@ -18,11 +17,13 @@ import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
+import granary.gateway.http.Json;
 import granary.gateway.http.MemoryCosts;
 import granary.gateway.http.Problem;
 import granary.gateway.http.RequestAdmission;
 import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
+import granary.protocol.keys.Charge;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
@@ -32,9 +33,11 @@ import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The HTTP routes that pay an ISO 20022 {@code pain.001} file and answer with a {@code pain.002}, and that look up or
@@ -67,8 +70,13 @@ public record PaymentFileRoutes(
         }
 
         @Override
+        public List<Charge> chargesFor(AssetId asset, BigDecimal amount) {
+            return call.dailyLimits().chargesFor(Map.of(asset, amount));
+        }
+
+        @Override
         public void makeRoomFor(int payments) {
-            call.share().hold(MemoryCosts.ofPayments(payments, 0));
+            call.share().hold(MemoryCosts.ofDeciding(payments));
         }
 
         @Override
@@ -104,10 +112,7 @@ public record PaymentFileRoutes(
     }
 
     private void pay(ApiCall call) {
-        PaymentInitiation file = Pain001.read(call.xmlBody());
-        long debtors =
-                file.transfers().stream().map(CreditTransfer::debtor).distinct().count();
-        call.share().hold(MemoryCosts.ofPayments(file.transfers().size(), debtors));
+        PaymentInitiation file = read(call);
         StatusReport report = new FilePayer(
                         log,
                         services.client(),
@@ -122,6 +127,16 @@ public record PaymentFileRoutes(
             call.markUnknown();
         }
         call.streamXml(Pain002.of(report, System.currentTimeMillis()));
+    }
+
+    private static PaymentInitiation read(ApiCall call) {
+        var kept = new AtomicReference<>(new Pain001.Size(0, 0, 0, 0));
+        PaymentInitiation file = call.streamedBody(xml -> Pain001.read(xml, size -> {
+            kept.set(size);
+            call.share().hold(MemoryCosts.ofReadingFile(size));
+        }));
+        call.share().hold(MemoryCosts.ofPayingFile(Objects.requireNonNull(kept.get())));
+        return file;
     }
 
     private void message(ApiCall call) {
@@ -149,7 +164,9 @@ public record PaymentFileRoutes(
     }
 
     private static JsonNode tree(Map<String, Object> found) {
-        return JsonMapper.shared().valueToTree(found);
+        ObjectNode json = Json.object();
+        found.forEach(json::putPOJO);
+        return json;
     }
 
     private static void answerIfUsed(ApiCall call, KeyState state, JsonNode found, String otherwise) {

@@ -57,7 +57,8 @@ public final class PaymentRoutes implements RouteGroup {
                 "/v1/transfers/bulk",
                 admission.admitByLength(RequestClass.SMALL_BULK, RequestClass.BULK, this::bulk, "wait", "proofs"));
         routes.post(
-                "/v1/operations", admission.admit(RequestClass.SIGNING, this::operations, "wait", ApiCall.HANDOVERS));
+                "/v1/operations",
+                admission.admitAnySigner(RequestClass.SIGNING, this::operations, "wait", ApiCall.HANDOVERS));
     }
 
     private void transfer(ApiCall call) throws InterruptedException, TimeoutException {

@@ -2,7 +2,9 @@ package granary.gateway.api;
 
 import granary.client.answer.AccountReading;
 import granary.client.answer.RecordReading;
+import granary.client.file.ConsentFields;
 import granary.client.file.OperationFields;
+import granary.client.file.RecordJson;
 import granary.client.trade.Amounts;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
@@ -59,16 +61,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
                         .because("there is no account " + number)
                         .withAbsence(reading.proof(), call.grant()));
         int scale = scales.scaleOf(account.asset(), call.timeLeft());
-        ObjectNode json = Json.object()
-                .put("number", number)
-                .put("member", account.member())
-                .put("asset", account.asset().toString())
-                .put("scale", scale)
-                .put("balance", Amounts.format(account.balance(), scale))
-                .put("held", Amounts.format(account.held(), scale))
-                .put("status", account.status().toString())
-                .put("issuer", account.issuer())
-                .setAll(OperationFields.of(account.keys()));
+        ObjectNode json = RecordJson.putInto(Json.object().put("number", number), account, scale);
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
@@ -116,7 +109,8 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         Asset asset = found(call, reading, "asset " + id);
         ObjectNode json = Json.object().put("id", id.toString()).setAll(OperationFields.of(asset.goods()));
         json.put("issuer", asset.issuer())
-                .put("issued", Amounts.format(asset.issued(), asset.goods().scale()));
+                .put("issued", Amounts.format(asset.issued(), asset.goods().scale()))
+                .setAll(ConsentFields.of(asset));
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
@@ -129,22 +123,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         var _ = call.grant().requireNoOthersHold(reading.proof());
         AssetId asset = scales.assetOf(terms.from(), call.timeLeft());
         int scale = scales.scaleOf(asset, call.timeLeft());
-        ObjectNode json = Json.object()
-                .put("id", id.toString())
-                .put("state", hold.state().toString())
-                .put("from", terms.from())
-                .put("to", terms.to())
-                .put("asset", asset.toString())
-                .put("amount", Amounts.format(terms.amount(), scale))
-                .put("remaining", Amounts.format(hold.remaining(), scale))
-                .put("poster", terms.poster())
-                .put("releaser", terms.releaser());
-        if (terms.expiresMillis() != Operation.PlaceHold.NEVER) {
-            json.put("expires", Json.time(terms.expiresMillis()));
-        }
-        if (hold.endedMillis() != 0) {
-            json.put("ended", Json.time(hold.endedMillis()));
-        }
+        ObjectNode json = RecordJson.putInto(Json.object().put("id", id.toString()), hold, asset, scale);
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
@@ -168,7 +147,7 @@ public record StateRoutes(GatewayServices services, AssetScaleCache scales) impl
         call.answer(putProof(json, reading.seal(), reading.proof()));
     }
 
-    private static <T extends RegisterRecord> T found(ApiCall call, RecordReading<T> reading, String name) {
+    static <T extends RegisterRecord> T found(ApiCall call, RecordReading<T> reading, String name) {
         return reading.value()
                 .orElseThrow(() -> Problem.NOT_FOUND
                         .because("the register has no " + name)

@@ -1,6 +1,7 @@
 package granary.gateway.api;
 
 import granary.client.trade.Amounts;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.access.TokenGrant;
 import granary.gateway.http.Problem;
@@ -11,9 +12,9 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
-import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A transfer as a caller requested it. The amount is still text, because its scale depends on the payer's asset. */
@@ -32,7 +33,12 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
     }
 
     /** Builds the transaction's body. The payee is not checked: the ledger does that, and gives a receipt. */
-    TransactionBody body(PayerReader.Payer payer, Genesis genesis, SpendingTotal spending, TransactionId otherwise) {
+    TransactionBody body(
+            PayerReader.Payer payer,
+            Genesis genesis,
+            SpendingTotal spending,
+            DailyLimits daily,
+            PaymentRequest.Stamp stamp) {
         if (payer.signers().size() < payer.threshold()) {
             throw Problem.MISSING_SIGNER.because("account %d needs %d of its keys, and the gateway has %d: use a draft"
                     .formatted(from, payer.threshold(), payer.signers().size()));
@@ -42,14 +48,16 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
                     "account %d holds %s, not %s".formatted(from, payer.asset(), asset.orElseThrow()));
         }
         long minorUnits = Amounts.parse(amount, payer.scale());
-        spending.add(from, payer.asset(), BigDecimal.valueOf(minorUnits, payer.scale()));
+        BigDecimal moved = BigDecimal.valueOf(minorUnits, payer.scale());
+        spending.add(from, payer.asset(), moved);
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                labels.id().orElse(otherwise),
+                labels.id().orElse(stamp.id()),
                 from,
                 payer.signers().stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(from, to, minorUnits)),
                 labels.reference(),
-                labels.memo());
+                labels.memo(),
+                stamp.claim().withCharges(daily.chargesFor(Map.of(payer.asset(), moved))));
     }
 }

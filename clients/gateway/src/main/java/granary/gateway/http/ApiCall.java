@@ -2,6 +2,7 @@ package granary.gateway.http;
 
 import granary.backoffice.iso20022.XmlDocument;
 import granary.client.answer.Answer;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
@@ -9,8 +10,10 @@ import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -18,7 +21,10 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
@@ -104,6 +110,10 @@ public final class ApiCall {
 
     public TokenGrant grant() {
         return notes.caller().grant();
+    }
+
+    public DailyLimits dailyLimits() {
+        return new DailyLimits(notes.caller().sha256(), grant().daily());
     }
 
     /** Returns whether the caller's token has neither been revoked nor expired since the request began. */
@@ -285,11 +295,9 @@ public final class ApiCall {
         share.hold(MemoryCosts.ofJson(bodyLength) + bytes);
     }
 
-    /** Reads a body of XML, and charges the request the memory for parsing it. */
-    public byte[] xmlBody() {
-        byte[] body = bodyBytes(Problem.BAD_REQUEST);
-        share.hold(MemoryCosts.ofXml(body.length));
-        return body;
+    /** Has the body parsed as it arrives. The parser must charge the memory of what it keeps. */
+    public <T> T streamedBody(Function<InputStream, T> parser) {
+        return new RequestBody(context, maxBodyBytes, share, this::timeLeft).parse(Problem.BAD_REQUEST, parser::apply);
     }
 
     public void streamXml(XmlDocument document) {
@@ -318,6 +326,15 @@ public final class ApiCall {
     public void answerUnknown(JsonNode json) {
         markUnknown();
         answer(json);
+    }
+
+    /** Links to the next page, as RFC 8288 does: this request, with some of its parameters changed. */
+    public void linkToNext(Map<String, String> changed) {
+        var parameters = new TreeMap<>(changed);
+        query.forEach(field -> parameters.putIfAbsent(field.getName(), field.getValue()));
+        var target = new StringJoiner("&", "<" + context.req().getRequestURI() + "?", ">; rel=\"next\"");
+        parameters.forEach((name, value) -> target.add(name + "=" + URLEncoder.encode(value, StandardCharsets.UTF_8)));
+        context.header("Link", target.toString());
     }
 
     public void markUnknown() {

@@ -17,9 +17,9 @@ public final class ErrorCatalogue {
                 .toList();
     }
 
-    /** Only a refusal that has used up its id shows that no other transaction has run under that id, or ever will. */
+    /** Only a refusal that has used up its id, and any ticket, shows that no other transaction has run under them, or ever will. */
     public static ProblemType refusal(Outcome outcome) {
-        RetryAdvice retry = outcome.usesId() ? RetryAdvice.NEW_KEY : RetryAdvice.LOOK_UP;
+        RetryAdvice retry = outcome.usesTicket() ? RetryAdvice.NEW_KEY : RetryAdvice.LOOK_UP;
         return new ProblemType(outcome.toString(), 422, retry, title(outcome));
     }
 
@@ -36,20 +36,30 @@ public final class ErrorCatalogue {
             case WRONG_KEY -> "The origin's keys have not signed";
             case UNKNOWN_ORIGIN -> "The origin does not exist";
             case NOT_CLAIMANT -> "The member's key has not signed the claim on the payment key";
+            case OVER_LIMIT -> "It is more than is left of the token's daily limit";
             case KEY_TAKEN -> "Another transaction has used this payment key: see what that one did";
             case WRONG_ASSET -> "An account holds another asset";
             case UNKNOWN_ASSET -> "An asset does not exist";
             case NOT_ISSUER -> "The asset's issuer has not signed";
             case ACCOUNT_FROZEN -> "An account is frozen";
+            case FROZEN_BY_ISSUER -> "The asset's issuer has frozen an account";
+            case NO_CONSENT -> "The asset's issuer does not consent to an account that was to be opened or paid";
             case ACCOUNT_CLOSED -> "An account is closed";
             case ACCOUNT_IN_USE -> "Only an empty account that governs no asset can be closed";
             case ALREADY_EXISTS -> "The account or the asset exists already";
             case NOT_PERMITTED -> "The account's number is not this member's to use";
             case UNKNOWN_HOLD -> "The hold is not on file";
             case HOLD_SPENT -> "The hold has been posted or released";
+            case UNPROVEN_PAYMENT -> "The return does not prove its payment, or was drafted in an earlier epoch";
+            case OVER_RETURNED -> "The payment's returns would add up to more than was paid";
+            case PAYMENT_TOO_OLD -> "Too many later payments have been returned: pay it back with a transfer";
+            case TICKET_USED -> "The draft has run already, or was called off: ask for its outcome";
+            case BAD_TICKET ->
+                "The draft's deadline has passed or is over a day ahead, or the origin is no party to it";
+            case TICKETS_FULL -> "The account or its member has too many drafts that ended and await their deadline";
             case HOLD_EXPIRED -> "The hold has expired";
             case REGISTER_FULL ->
-                "The member is at its limit of accounts, active holds or assets, whichever this would add to: end a hold, have the member sign the new hold too, or use another member";
+                "The member is at its limit of accounts, active holds, assets or daily counters, whichever this would add to: end a hold, have the member sign the new hold too, or use another member";
         };
     }
 }

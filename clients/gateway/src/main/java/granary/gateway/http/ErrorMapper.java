@@ -121,6 +121,7 @@ public final class ErrorMapper {
             case UNKNOWN_ACCOUNT -> Problem.UNKNOWN_ACCOUNT;
             case UNKNOWN_ASSET -> Problem.UNKNOWN_ASSET;
             case UNKNOWN_HOLD -> Problem.UNKNOWN_HOLD;
+            case UNKNOWN_PAYMENT -> Problem.UNKNOWN_PAYMENT;
             case MISSING_SIGNER -> Problem.MISSING_SIGNER;
             case NOT_A_SIGNER -> Problem.NOT_A_SIGNER;
             case BAD_DRAFT -> Problem.BAD_DRAFT;

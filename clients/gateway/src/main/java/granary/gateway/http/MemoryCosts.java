@@ -1,11 +1,14 @@
 package granary.gateway.http;
 
+import granary.backoffice.files.FilePayer;
+import granary.backoffice.iso20022.Pain001;
+
 /** Says how much of the heap the parts of a request may take, at most. They are all charged to one budget. */
 public final class MemoryCosts {
     /** The rest of a heap of 1 GiB is for the caches, the connections, the client and the collector's slack. */
     static final long BUDGET_BYTES = 512L << 20;
 
-    /** A payment of a bulk or a file, from its order to its transaction, its receipt and its part of the answer. */
+    /** A payment of a bulk, from its order to its transaction, its receipt and its part of the answer. */
     private static final long PAYMENT_BYTES = 8 << 10;
 
     /** The proof of one account or one outcome, with a seal of its own. */
@@ -20,7 +23,35 @@ public final class MemoryCosts {
     private static final long MAX_JSON_TREE_BYTES = 16 << 20;
     private static final long MAX_XML_TREE_BYTES = 80 << 20;
 
+    /** A payment of a file as it was read, without its remittance text. */
+    private static final long FILE_PAYMENT_BYTES = 448;
+
+    /** The terms of one block of a file, and its place in the report. */
+    private static final long FILE_BLOCK_BYTES = 640;
+
+    /** What has decided a payment of a file, and its status. */
+    private static final long FILE_STATUS_BYTES = 384;
+
+    /** The transaction and the receipt of a file's payment, while its part of the file is being paid. */
+    private static final long FILE_TRANSACTION_BYTES = 3 << 10;
+
     private MemoryCosts() {}
+
+    public static long ofReadingFile(Pain001.Size size) {
+        return FILE_PAYMENT_BYTES * size.payments()
+                + FILE_BLOCK_BYTES * size.blocks()
+                + Character.BYTES * size.textChars()
+                + ofXml(size.xmlBytes());
+    }
+
+    public static long ofPayingFile(Pain001.Size size) {
+        return ofReadingFile(size) + ofDeciding(size.payments());
+    }
+
+    /** Paying or cancelling that many payments of a file, or showing their statuses. */
+    public static long ofDeciding(int payments) {
+        return FILE_STATUS_BYTES * payments + FILE_TRANSACTION_BYTES * Math.min(payments, FilePayer.AT_ONCE);
+    }
 
     public static long ofPayments(long payments, long proofs) {
         return PAYMENT_BYTES * payments + PROOF_BYTES * proofs;

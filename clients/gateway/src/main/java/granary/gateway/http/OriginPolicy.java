@@ -41,7 +41,7 @@ public record OriginPolicy(Set<String> names, Set<String> origins) {
         }
         context.header("Access-Control-Allow-Origin", origin)
                 .header("Access-Control-Allow-Headers", "Authorization, Content-Type, Last-Event-ID")
-                .header("Access-Control-Expose-Headers", "Retry-After, Location");
+                .header("Access-Control-Expose-Headers", "Retry-After, Location, Link");
         if (context.method().equals(HandlerType.OPTIONS)) {
             context.status(204).skipRemainingHandlers();
         }

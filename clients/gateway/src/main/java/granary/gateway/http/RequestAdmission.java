@@ -8,7 +8,6 @@ import granary.gateway.access.CallerQueues;
 import granary.gateway.access.DiskReserve;
 import granary.gateway.access.FairConcurrencyLimit;
 import granary.gateway.access.MemoryBudget;
-import granary.gateway.access.NotGrantedException;
 import granary.gateway.access.OwnerPlaces;
 import granary.gateway.access.Permission;
 import granary.runtime.metrics.Exposition;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntSupplier;
@@ -88,6 +88,15 @@ public final class RequestAdmission {
 
     /** Wraps an action in admission control. The query may hold these parameters, and no others. */
     public Handler admit(RequestClass requestClass, Action action, String... parameters) {
+        return admitWith(requestClass, Set.of(requestClass.needs), action, parameters);
+    }
+
+    /** Wraps an action for any token that may have some operation signed. The action must check each operation's right. */
+    public Handler admitAnySigner(RequestClass requestClass, Action action, String... parameters) {
+        return admitWith(requestClass, Permission.FOR_OPERATIONS, action, parameters);
+    }
+
+    private Handler admitWith(RequestClass requestClass, Set<Permission> anyOf, Action action, String... parameters) {
         FairConcurrencyLimit shared =
                 places.computeIfAbsent(requestClass, _ -> new FairConcurrencyLimit(requestClass.atOnce));
         CallerQueues queue =
@@ -96,7 +105,7 @@ public final class RequestAdmission {
         return refusals.around(context -> {
             RequestLogContext notes = RequestLogContext.of(context, authenticator);
             notes.enter(requestClass);
-            requireRight(context, notes, requestClass);
+            requireRight(context, notes, requestClass, anyOf);
             if (requestClass == RequestClass.STREAMING && context.method().equals(HandlerType.HEAD)) {
                 context.header("Allow", "GET");
                 throw Problem.WRONG_METHOD.because("a stream never ends, so it takes only GET");
@@ -220,15 +229,15 @@ public final class RequestAdmission {
                 notes.line().put("status", status).put("result", notes.result()).put("ms", millis));
     }
 
-    private static void requireRight(Context context, RequestLogContext notes, RequestClass requestClass) {
-        if (requestClass.needs.includes(Permission.ROUTE) && OriginPolicy.isForeign(context)) {
+    private static void requireRight(
+            Context context, RequestLogContext notes, RequestClass requestClass, Set<Permission> anyOf) {
+        if (requestClass.needs.signs() && OriginPolicy.isForeign(context)) {
             throw Problem.FOREIGN_ORIGIN.because("nothing is signed for another site's page");
         }
         ApiCaller caller = notes.caller();
-        if (!caller.grant().right().includes(requestClass.needs)) {
+        if (anyOf.stream().noneMatch(caller.grant()::may)) {
             if (!caller.isAnonymous()) {
-                throw new NotGrantedException(
-                        "this token may %s, but not %s".formatted(caller.grant().right(), requestClass.needs));
+                throw caller.grant().lacking(anyOf);
             }
             throw Problem.NO_TOKEN.because(
                     notes.showedBadToken()

@@ -5,6 +5,7 @@ import io.javalin.http.Context;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.eclipse.jetty.io.EndPoint;
@@ -22,7 +23,66 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
     /** How long a body of up to twice the limit is read and dropped, before it is refused. */
     private static final Duration DROPPING = Duration.ofSeconds(1);
 
+    interface Parser<T> {
+        T parse(InputStream body) throws IOException;
+    }
+
+    /** Ends the request by unchecked exceptions, which pass through any parser. */
+    private final class BoundedInput extends InputStream {
+        private final Problem ifCutShort;
+        private final Runnable boundNextRead;
+        private long length;
+        private boolean failed;
+
+        BoundedInput(Problem ifCutShort, Runnable boundNextRead) {
+            this.ifCutShort = ifCutShort;
+            this.boundNextRead = boundNextRead;
+        }
+
+        @Override
+        public int read() {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int wanted) {
+            int count;
+            try {
+                boundNextRead.run();
+                count = context.bodyInputStream().read(target, offset, wanted);
+            } catch (IOException _) {
+                throw failing(timeLeft.get().isZero() ? late() : ifCutShort.because("the body was cut short"));
+            }
+            length += Math.max(0, count);
+            if (length > maxBytes) {
+                throw failing(tooLarge());
+            } else if (count > 0 && timeLeft.get().isZero()) {
+                throw failing(late());
+            }
+            return count;
+        }
+
+        void dropRest() {
+            byte[] chunk = new byte[CHUNK_BYTES];
+            int count = 0;
+            while (count >= 0 && !failed) {
+                count = read(chunk, 0, chunk.length);
+            }
+        }
+
+        private ProblemException failing(ProblemException problem) {
+            failed = true;
+            return problem;
+        }
+    }
+
     byte[] read(Problem ifCutShort) {
+        return parse(ifCutShort, this::whole);
+    }
+
+    /** A body that is refused part of the way is read to its end and dropped, or its sender might never see the answer. */
+    <T> T parse(Problem ifCutShort, Parser<T> parser) {
         long statedBytes = context.req().getContentLengthLong();
         if (statedBytes > maxBytes) {
             if (statedBytes <= 2L * maxBytes && context.header("Expect") == null) {
@@ -32,11 +92,18 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
         }
         EndPoint connection = RequestAdmission.connectionOf(context);
         long usualMillis = connection.getIdleTimeout();
+        var body = new BoundedInput(
+                ifCutShort,
+                () -> connection.setIdleTimeout(
+                        Math.min(usualMillis, timeLeft.get().toMillis() + SLACK_MILLIS)));
         try {
-            return read(() -> connection.setIdleTimeout(
-                    Math.min(usualMillis, timeLeft.get().toMillis() + SLACK_MILLIS)));
-        } catch (IOException _) {
-            throw timeLeft.get().isZero() ? late() : ifCutShort.because("the body was cut short");
+            return parser.parse(body);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (RuntimeException refusal) {
+            share.hold(0);
+            body.dropRest();
+            throw refusal;
         } finally {
             connection.setIdleTimeout(usualMillis);
         }
@@ -61,29 +128,12 @@ record RequestBody(Context context, int maxBytes, RequestShare share, Supplier<D
         }
     }
 
-    /** A body that finds no memory is read to its end and dropped, or its sender might never see the answer. */
-    private byte[] read(Runnable boundNextRead) throws IOException {
-        InputStream in = context.bodyInputStream();
+    private byte[] whole(InputStream in) throws IOException {
         var body = new ByteArrayOutputStream();
         byte[] chunk = new byte[CHUNK_BYTES];
-        long length = 0;
-        boundNextRead.run();
         for (int count = in.read(chunk); count >= 0; count = in.read(chunk)) {
-            length += count;
-            if (length > maxBytes) {
-                throw tooLarge();
-            } else if (timeLeft.get().isZero()) {
-                throw late();
-            } else if (body != null && share.tryHold(BUFFER_BYTES_PER_BYTE * length)) {
-                body.write(chunk, 0, count);
-            } else {
-                body = null;
-                share.hold(0);
-            }
-            boundNextRead.run();
-        }
-        if (body == null) {
-            throw RequestShare.noMemory();
+            share.hold(BUFFER_BYTES_PER_BYTE * ((long) body.size() + count));
+            body.write(chunk, 0, count);
         }
         return body.toByteArray();
     }

@@ -24,14 +24,15 @@ public enum RequestClass {
     DRAFTING(Permission.READ, 48, 1 << 20, 2 << 20),
     /** Requests to submit transactions that others have signed. The largest takes 11 kB in base64. */
     CARRYING(Permission.SEND, 1536, 64 << 10, 128 << 10),
+    CARRYING_DRAFTS(Permission.SEND, 48, 1 << 20, 2 << 20),
     /** Requests to sign other members' payments by this member's routes. */
     ROUTING(Permission.ROUTE, 96, 2 << 20, 1 << 20),
-    SIGNING(Permission.SIGN, 3072, 64 << 10, 128 << 10),
-    SIGNING_DRAFTS(Permission.SIGN, 24, 1 << 20, 2 << 20),
+    SIGNING(Permission.PAY, 3072, 64 << 10, 128 << 10),
+    SIGNING_DRAFTS(Permission.PAY, 24, 1 << 20, 2 << 20),
     /** Bulks that state their length, and are short. Each waits for two blocks, so it takes many to keep the ledger busy. */
-    SMALL_BULK(Permission.SIGN, 384, 64 << 10, 128 << 10),
-    BULK(Permission.SIGN, 12, 4 << 20, 4 << 20),
-    FILES(Permission.SIGN, 8, Pain001.MAX_BYTES, 4 << 20);
+    SMALL_BULK(Permission.PAY, 384, 64 << 10, 128 << 10),
+    BULK(Permission.PAY, 12, 4 << 20, 4 << 20),
+    FILES(Permission.PAY, 8, Pain001.MAX_BYTES, 4 << 20);
 
     final Permission needs;
     final int atOnce;
@@ -51,14 +52,15 @@ public enum RequestClass {
      */
     boolean usuallyCarriesHandovers() {
         return switch (this) {
-            case STATEMENTS, DRAFTING, SIGNING_DRAFTS, WATCHING, LISTING -> true;
+            case STATEMENTS, DRAFTING, CARRYING_DRAFTS, SIGNING_DRAFTS, WATCHING, LISTING -> true;
             case PUBLIC, READING, MONITORING, STREAMING, CARRYING, ROUTING, SIGNING, SMALL_BULK, BULK, FILES -> false;
         };
     }
 
     /** A draft comes back with the handovers that it was given. */
     int maxBodyBytesWith(int handoverChars) {
-        return maxBodyBytes + (this == DRAFTING || this == SIGNING_DRAFTS ? handoverChars : 0);
+        return maxBodyBytes
+                + (this == DRAFTING || this == CARRYING_DRAFTS || this == SIGNING_DRAFTS ? handoverChars : 0);
     }
 
     @Override

@@ -63,9 +63,7 @@ final class StrangerLimits {
 
     /** An operator who opens reading lets everybody use the ledger's routes as one caller with a token may. */
     private static boolean isOpenReading(String path, ApiCaller caller) {
-        return caller.grant().right().includes(Permission.READ)
-                && path.startsWith("/v1/")
-                && !path.startsWith("/v1/errors");
+        return caller.grant().may(Permission.READ) && path.startsWith("/v1/") && !path.startsWith("/v1/errors");
     }
 
     /** Turns that a starved machine has missed are not made up. */

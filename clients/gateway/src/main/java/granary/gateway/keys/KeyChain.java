@@ -28,7 +28,8 @@ public record KeyChain(RequestNames names, String name) {
                 claim.sinceMillis(),
                 claim.keys(),
                 claim.fingerprint(),
-                NUMBER_WAS_CHOSEN);
+                NUMBER_WAS_CHOSEN,
+                claim.charges());
     }
 
     public static boolean passesOn(KeyUse use) {

@@ -319,6 +319,10 @@ var DECODER = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 function toHex(bytes2) {
   return nodeBuffer?.from(bytes2).toString("hex") ?? hex.encode(bytes2);
 }
+function hexOfParts(bytes2) {
+  const view = nodeBuffer?.from(bytes2.buffer, bytes2.byteOffset, bytes2.length);
+  return (start, end) => view?.toString("hex", start, end) ?? hex.encode(bytes2.subarray(start, end));
+}
 function fromHex(text2) {
   const bytes2 = new Uint8Array(text2.length >> 1);
   hexInto(text2, bytes2, 0);
@@ -2587,9 +2591,11 @@ var ED25519_TORSION_SUBGROUP = /* @__PURE__ */ Object.freeze([
 // src/crypto/ed25519.ts
 var BYTES = 32;
 var REMEMBERED_SIGNATURES = 4096;
+var REMEMBERED_KEYS = 4096;
 var Y_MASK = 2n ** 255n - 1n;
 var SMALL_ORDER_YS = ED25519_TORSION_SUBGROUP.map((point) => bytesToNumberLE(fromHex(point)) & Y_MASK);
 var knownValid = /* @__PURE__ */ new Set();
+var loadedKeys = /* @__PURE__ */ new Map();
 function signerFromSeed(seed) {
   wellFormed(seed.length === BYTES, `an Ed25519 seed has ${BYTES} bytes, not ${seed.length}`);
   const secret = Uint8Array.from(seed);
@@ -2611,11 +2617,22 @@ function signerFromSeed(seed) {
 function verifySignature(publicKey2, message, signature2) {
   const claim = claimOf(publicKey2, message, signature2);
   if (knownValid.has(claim)) return true;
-  const key = abytes3(fromHex(publicKey2), BYTES);
+  const { key, isAcceptable, native } = loaded(publicKey2);
   const bytes2 = abytes3(fromHex(signature2), 2 * BYTES);
-  const valid = isAcceptablePoint(key) && isAcceptablePoint(bytes2.subarray(0, BYTES)) && bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER && (nodeCrypto?.verify(null, message, { format: "jwk", key: jwkOf(key) }, bytes2) || ed25519.verify(bytes2, message, key, { zip215: false }));
+  const valid = isAcceptable && isAcceptablePoint(bytes2.subarray(0, BYTES)) && bytesToNumberLE(bytes2.subarray(BYTES)) < ed25519.Point.Fn.ORDER && (native && nodeCrypto?.verify(null, message, native, bytes2) || ed25519.verify(bytes2, message, key, { zip215: false }));
   if (valid) remember(claim);
   return valid;
+}
+function loaded(publicKey2) {
+  const found = loadedKeys.get(publicKey2) ?? load(publicKey2);
+  if (loadedKeys.size >= REMEMBERED_KEYS) loadedKeys.clear();
+  loadedKeys.set(publicKey2, found);
+  return found;
+}
+function load(publicKey2) {
+  const key = abytes3(fromHex(publicKey2), BYTES);
+  const isAcceptable = isAcceptablePoint(key);
+  return { key, isAcceptable, native: isAcceptable && nodeCrypto?.createPublicKey({ format: "jwk", key: jwkOf(key) }) };
 }
 function isAcceptablePoint(encoded) {
   const y = bytesToNumberLE(encoded) & Y_MASK;
@@ -2729,17 +2746,23 @@ function allowOnly(parent, ...names) {
 var Input = class {
   constructor(bytes2) {
     this.bytes = bytes2;
+    this.#hexOf = hexOfParts(bytes2);
   }
   bytes;
   #position = 0;
+  #hexOf;
   get remaining() {
     return this.bytes.length - this.#position;
+  }
+  /** The next byte, which stays unread. */
+  peek() {
+    return this.bytes[this.bytes.length - this.remaining];
   }
   take(length) {
     return this.bytes.subarray(this.#skip(length), this.#position);
   }
   hex(length) {
-    return toHex(this.take(length));
+    return this.#hexOf(this.#skip(length), this.#position);
   }
   /** Reads up to four bytes, the highest first. */
   unsigned(length) {
@@ -2933,6 +2956,14 @@ function optional(item) {
     }
   };
 }
+function mark(byte) {
+  return {
+    read: (input) => input.peek() === byte && u8.read(input) === byte,
+    write(present, output) {
+      if (present) u8.write(byte, output);
+    }
+  };
+}
 function struct(fields3) {
   const names = Object.keys(fields3);
   return {
@@ -2946,22 +2977,30 @@ function struct(fields3) {
     }
   };
 }
-function oneOf(what, first, words2) {
+function oneOf(what, first, words2, codes = {}) {
+  let next = first;
+  const byCode = new Map(
+    words2.map((word) => {
+      next = (codes[word] ?? next) + 1;
+      return [next - 1, word];
+    })
+  );
+  const inOrder = [...byCode.keys()];
   return converted(
     u8,
     (code) => {
-      const word = words2[code - first];
+      const word = byCode.get(code);
       wellFormed(word !== void 0, `unknown ${what}`);
       return word;
     },
     (word) => {
       wellFormed(words2.includes(word), `unknown ${what}`);
-      return first + words2.indexOf(word);
+      return inOrder[words2.indexOf(word)];
     }
   );
 }
-function union(what, first, variants) {
-  const tag = oneOf(what, first, Object.keys(variants));
+function union(what, first, variants, tags = {}) {
+  const tag = oneOf(what, first, Object.keys(variants), tags);
   const variant = (type) => variants[type];
   return {
     read(input) {
@@ -2975,19 +3014,6 @@ function union(what, first, variants) {
   };
 }
 
-// src/draft/safe-text.ts
-var HARMLESS = /^(?:[ -~€£¥]|(?=\p{L})[\p{sc=Latin}\p{sc=Greek}\p{sc=Cyrillic}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}])$/u;
-function safeText(text2) {
-  return Array.from(text2, (character) => {
-    if (character === "\\") return "\\\\";
-    return HARMLESS.test(character) ? character : `\\u{${character.codePointAt(0)?.toString(16)}}`;
-  }).join("");
-}
-function safeMemo(memo) {
-  const text2 = fromUtf8(memo);
-  return text2 === void 0 ? `\\x{${toHex(memo)}}` : safeText(text2);
-}
-
 // src/crypto/hash.ts
 var TAGS = {
   leaf: 0,
@@ -2997,7 +3023,8 @@ var TAGS = {
   state: 7,
   entry: 8,
   charter: 13,
-  openingPayload: 14
+  openingPayload: 14,
+  list: 20
 };
 var Pair = struct({ left: hash, right: hash });
 var ZERO_HASH = "00".repeat(32);
@@ -3029,6 +3056,27 @@ function rootFrom(path, leaf, index, leaves) {
   }
   return used === path.length ? node : void 0;
 }
+var MultiPath = list(i32, hash);
+function provesAll(path, given, leaves, root) {
+  if (!given.every(({ index }, at) => index > (given[at - 1]?.index ?? -1) && index < leaves)) return false;
+  let nodes = new Map(given.map((leaf) => [leaf.index, leaf.hash]));
+  let used = 0;
+  for (let last = leaves - 1; last > 0; last = half(last)) {
+    const parents = /* @__PURE__ */ new Map();
+    for (const [at, node] of nodes) {
+      if (parents.has(half(at))) continue;
+      if (neighbourOf(at) > last) {
+        parents.set(half(at), node);
+        continue;
+      }
+      const sibling = nodes.get(neighbourOf(at)) ?? path[used++];
+      if (sibling === void 0) return false;
+      parents.set(half(at), at % 2 === 0 ? join(node, sibling) : join(sibling, node));
+    }
+    nodes = parents;
+  }
+  return used === path.length && (nodes.size === 0 || nodes.get(0) === root);
+}
 var MerkleTree = class {
   root;
   #levels = [];
@@ -3053,6 +3101,19 @@ function half(index) {
 }
 function neighbourOf(index) {
   return index % 2 === 0 ? index + 1 : index - 1;
+}
+
+// src/draft/safe-text.ts
+var HARMLESS = /^(?:[ -~€£¥]|(?=\p{L})[\p{sc=Latin}\p{sc=Greek}\p{sc=Cyrillic}\p{sc=Han}\p{sc=Hira}\p{sc=Kana}])$/u;
+function safeText(text2) {
+  return Array.from(text2, (character) => {
+    if (character === "\\") return "\\\\";
+    return HARMLESS.test(character) ? character : `\\u{${character.codePointAt(0)?.toString(16)}}`;
+  }).join("");
+}
+function safeMemo(memo) {
+  const text2 = fromUtf8(memo);
+  return text2 === void 0 ? `\\x{${toHex(memo)}}` : safeText(text2);
 }
 
 // src/crypto/quorum.ts
@@ -3253,22 +3314,6 @@ function checkShown(shown, proven, field = "") {
   }
 }
 
-// src/ledger/claim.ts
-var KeyLog = oneOf("key log", 0, ["requests", "files", "runs", "tokens"]);
-var Claim = struct({
-  member: u16,
-  log: KeyLog,
-  memberKey: publicKey,
-  sinceMillis: i64,
-  keys: checked(
-    list(u8, fixed(16)),
-    (keys) => keys.length >= 1 && keys.length <= 8 && new Set(keys).size === keys.length,
-    "a claim has 1 to 8 keys, all different"
-  ),
-  fingerprint: fixed(16),
-  detail: checked(bytes(u8), (detail) => detail.length <= 96, "a claim's detail has at most 96 bytes")
-});
-
 // src/ledger/id.ts
 var UUID_V7 = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/;
 var TransactionId = checked(
@@ -3288,11 +3333,30 @@ function windowOf(id, timing) {
   const timeMillis = Number.parseInt(id.replace("-", "").slice(0, 12), 16);
   return { opensMillis: timeMillis - timing.idSkewMillis, closesMillis: timeMillis + timing.idWindowMillis };
 }
+function withTime(id, timeMillis) {
+  return withDashes(timeMillis.toString(16).padStart(12, "0") + id.replaceAll("-", "").slice(12));
+}
 function withDashes(digits) {
-  return digits.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  return `${digits.slice(0, 8)}-${digits.slice(8, 12)}-${digits.slice(12, 16)}-${digits.slice(16, 20)}-${digits.slice(20)}`;
 }
 function isSameKey(one, other) {
   return one.origin === other.origin && one.id === other.id && one.bodyHash === other.bodyHash;
+}
+
+// src/ledger/ticket.ts
+var TICKET_TAG = 16;
+var Ticket = struct({
+  terms: hash,
+  deadlineMillis: i64,
+  parties: checked(
+    list(u8, i64),
+    (parties) => parties.length >= 1 && parties.length <= 64 && parties.every((party, at) => at === 0 || parties[at - 1] < party),
+    "a ticket has 1 to 64 parties, in rising order"
+  )
+});
+var Tagged = union("operation", TICKET_TAG, { ticket: Ticket });
+function nameOfTicket(ticket) {
+  return hashOf("leaf", Tagged, { ...ticket, type: "ticket" });
 }
 
 // src/ledger/asset.ts
@@ -3335,6 +3399,41 @@ function formatAmount(minorUnits, places) {
   return places === 0 ? digits : `${digits.slice(0, -places)}.${digits.slice(-places)}`;
 }
 
+// src/ledger/claim.ts
+var KeyLog = oneOf("key log", 0, ["requests", "files", "runs", "tokens"]);
+var Charge = checked(
+  struct({ counter: i64, amount: i64, limit: i64 }),
+  ({ limit }) => limit >= 0n,
+  "a charge's limit is not negative"
+);
+var Claimant = struct({ member: u16, log: KeyLog, memberKey: publicKey, sinceMillis: i64 });
+var Name = fixed(16);
+var Detail = checked(bytes(u8), (detail) => detail.length <= 96, "a claim's detail has at most 96 bytes");
+var Claim = checked(
+  {
+    read(input) {
+      const claimant = Claimant.read(input);
+      const counts = u8.read(input);
+      return {
+        ...claimant,
+        keys: Array.from({ length: counts & 15 }, () => Name.read(input)),
+        fingerprint: Name.read(input),
+        detail: Detail.read(input),
+        charges: Array.from({ length: counts >> 4 }, () => Charge.read(input))
+      };
+    },
+    write(claim, output) {
+      Claimant.write(claim, output);
+      u8.write(claim.charges.length << 4 | claim.keys.length, output);
+      for (const name of [...claim.keys, claim.fingerprint]) Name.write(name, output);
+      Detail.write(claim.detail, output);
+      for (const charge of claim.charges) Charge.write(charge, output);
+    }
+  },
+  ({ keys, charges }) => keys.length >= 1 && keys.length <= 8 && new Set(keys).size === keys.length && charges.length <= 8,
+  "a claim has 1 to 8 keys, all different, and at most 8 charges"
+);
+
 // src/ledger/operation.ts
 var Keyring = checked(
   struct({ threshold: u8, keys: list(u8, publicKey) }),
@@ -3342,21 +3441,33 @@ var Keyring = checked(
   "an account has 1 to 8 different keys, and a threshold between 1 and their number"
 );
 var AccountStatus = oneOf("status of an account", 0, ["open", "frozen", "closed"]);
+var Consent = oneOf("kind of consent", 0, ["unset", "given", "withdrawn"]);
+var Definition = converted(
+  struct({ asset: AssetId, restricted: mark(128), goods: Goods, issuer: i64 }),
+  (definition) => definition,
+  (definition) => ({ ...definition, restricted: definition.restricted ?? definition.goods.type === "currency" })
+);
+var StepName = converted(
+  struct({ origin: i64, id: TransactionId, step: u8 }),
+  (parts) => holdId(parts, parts.step),
+  (hold) => {
+    const [origin = "", id = "", step = ""] = hold.split(".");
+    return { origin: BigInt(origin), id, step: Number(step) };
+  }
+);
 var HoldId = checked(
-  converted(
-    struct({ origin: i64, id: TransactionId, step: u8 }),
-    (parts) => holdId(parts, parts.step),
-    (hold) => {
-      const [origin = "", id = "", step = ""] = hold.split(".");
-      return { origin: BigInt(origin), id, step: Number(step) };
-    }
-  ),
+  StepName,
   (hold) => /^(0|[1-9]\d{0,18})\.[^.]+\.([12]?\d|3[01])$/.test(hold),
   "a hold is written ORIGIN.UUID.STEP"
 );
-var OPERATIONS = {
+var PaymentEvidence = struct({
+  paths: bytes(u16),
+  attested: bytes(u8),
+  witnesses: list(u8, struct({ key: publicKey, signature }))
+});
+var Step = union("operation", 1, {
   transfer: struct({ from: i64, to: i64, amount: i64 }),
-  "define-asset": struct({ asset: AssetId, goods: Goods, issuer: i64 }),
+  "define-asset": Definition,
   issue: struct({ asset: AssetId, to: i64, amount: i64 }),
   redeem: struct({ asset: AssetId, from: i64, amount: i64 }),
   "open-account": struct({ account: i64, asset: AssetId, keys: Keyring }),
@@ -3365,9 +3476,28 @@ var OPERATIONS = {
   // An expiry of zero is never.
   "place-hold": struct({ from: i64, to: i64, amount: i64, poster: i64, releaser: i64, expiresMillis: i64 }),
   "post-hold": struct({ hold: HoldId, amount: i64 }),
-  "release-hold": struct({ hold: HoldId })
-};
-var Operation = union("operation", 1, OPERATIONS);
+  "release-hold": struct({ hold: HoldId }),
+  claim: Claim,
+  "set-restricted": struct({ asset: AssetId, restricted: flag }),
+  "set-member-consent": struct({ asset: AssetId, member: u16, consent: Consent }),
+  "set-account-consent": struct({
+    asset: AssetId,
+    account: i64,
+    consent: oneOf("consent to an account", 1, ["given", "withdrawn"])
+  }),
+  "set-issuer-freeze": struct({ asset: AssetId, account: i64, frozen: flag }),
+  ticket: Ticket,
+  // `client.returnOf` makes one. The `payment` is ORIGIN.UUID.STEP, and `sequence` is that of the entry by which `from` was paid.
+  return: struct({ from: i64, to: i64, amount: i64, payment: StepName, sequence: i64, evidence: PaymentEvidence })
+});
+var Operation = converted(
+  Step,
+  (step) => {
+    wellFormed(step.type !== "claim" && step.type !== "ticket", "unknown operation");
+    return step;
+  },
+  (operation) => operation
+);
 function holdId(placing, step) {
   return `${placing.origin}.${placing.id}.${step}`;
 }
@@ -3395,7 +3525,7 @@ var BodyBytes = struct({
     (keys) => keys.length >= 1 && keys.length <= 16 && new Set(keys).size === keys.length,
     "a transaction has 1 to 16 signers, all different"
   ),
-  steps: list(u8, union("operation", 1, { ...OPERATIONS, claim: Claim })),
+  steps: list(u8, Step),
   reference: Reference,
   memo: bytes(u16)
 });
@@ -3403,17 +3533,33 @@ var Body = checked(
   converted(
     BodyBytes,
     ({ steps, ...rest2 }) => {
-      const operations = steps.filter((step) => step.type !== "claim");
+      const operations = steps.filter((step) => step.type !== "claim" && step.type !== "ticket");
       const last = steps.at(-1);
-      wellFormed(operations.length === steps.length - (last?.type === "claim" ? 1 : 0), "a claim must come last");
-      return { ...rest2, operations, ...last?.type === "claim" && { claim: last } };
+      wellFormed(
+        !steps.some((step) => step.type === "return") || toUtf8(rest2.reference).length <= 80,
+        "a return's reference has at most 80 bytes"
+      );
+      wellFormed(
+        operations.length === steps.length - (last?.type === "claim" || last?.type === "ticket" ? 1 : 0),
+        "a ticket or a claim must come last"
+      );
+      return {
+        ...rest2,
+        operations,
+        ...last?.type === "claim" && { claim: last },
+        ...last?.type === "ticket" && { ticket: last }
+      };
     },
     (body) => ({
       ...body,
-      steps: [...body.operations, ...body.claim ? [{ ...body.claim, type: "claim" }] : []]
+      steps: [
+        ...body.operations,
+        ...body.claim ? [{ ...body.claim, type: "claim" }] : [],
+        ...body.ticket ? [{ ...body.ticket, type: "ticket" }] : []
+      ]
     })
   ),
-  ({ operations, claim, origin }) => operations.length <= 32 && (operations.length >= 1 || claim !== void 0 && origin === originOfMember(claim.member)),
+  ({ operations, claim, ticket, origin }) => operations.length <= 32 && (operations.length >= 1 || ticket !== void 0 || claim !== void 0 && origin === originOfMember(claim.member)),
   "a transaction has 1 to 32 operations"
 );
 var Authorisation = checked(
@@ -3467,6 +3613,12 @@ var Transaction = class _Transaction {
     this.body.signers.forEach((signer, at) => {
       holds(authorises(genesis, signer, this.authorisations[at], this.key.bodyHash), "bad-signature");
     });
+    for (const { evidence } of this.body.operations.filter((operation) => operation.type === "return")) {
+      holds(
+        evidence.witnesses.every(({ key, signature: signature2 }) => verifySignature(key, evidence.attested, signature2)),
+        "bad-signature"
+      );
+    }
     const { claim } = this.body;
     const last = this.authorisations.at(-1);
     holds(!claim || authorises(genesis, claim.memberKey, last, this.key.bodyHash, "claims"), "bad-signature");
@@ -3509,6 +3661,28 @@ async function sign(genesis, parts, ...signers) {
   return transaction;
 }
 
+// src/draft/body-series.ts
+var DAY_MILLIS = 864e5;
+function seriesFrom(first, timing) {
+  const bodies = [first];
+  if (first.ticket === void 0) return bodies;
+  const { idWindowMillis } = timing;
+  const strideMillis = idWindowMillis - Math.floor(idWindowMillis / 20);
+  const deadlineMillis = Number(first.ticket.deadlineMillis);
+  let { opensMillis, closesMillis } = windowOf(first.id, timing);
+  const latestMillis = Math.min(closesMillis + (MAX_BODIES - 1) * strideMillis, opensMillis + DAY_MILLIS, 2 ** 48 - 1);
+  wellFormed(
+    deadlineMillis <= latestMillis,
+    `a draft's deadline is at most ${Math.floor((latestMillis - opensMillis) / 6e4)} minutes after it opens`
+  );
+  wellFormed(deadlineMillis >= closesMillis, "a draft's deadline cannot come before its first id's window closes");
+  while (closesMillis < deadlineMillis) {
+    closesMillis = Math.min(closesMillis + strideMillis, deadlineMillis);
+    bodies.push({ ...first, id: withTime(first.id, closesMillis - idWindowMillis) });
+  }
+  return bodies;
+}
+
 // src/draft/parties.ts
 function originOf(body, referenced) {
   const party = partiesOf(body, referenced).find(({ origin }) => origin === body.origin);
@@ -3536,12 +3710,17 @@ function partiesOf({ operations, signers }, referenced) {
   const signing = (operation) => {
     switch (operation.type) {
       case "transfer":
+      case "return":
         return [account(operation.from)];
       case "place-hold":
         return [account(operation.from), ...[memberOf(operation.from)].filter(named)];
       case "define-asset":
         return [account(operation.issuer), member(memberOfAsset(operation.asset))];
       case "issue":
+      case "set-restricted":
+      case "set-member-consent":
+      case "set-account-consent":
+      case "set-issuer-freeze":
         return [account(referenced.asset(operation.asset).issuer)];
       case "redeem":
         return [account(operation.from), account(referenced.asset(operation.asset).issuer)];
@@ -3566,7 +3745,8 @@ function partiesOf({ operations, signers }, referenced) {
       }
     }
   };
-  return [...new Map(operations.flatMap(signing).map((party) => [party.name, party])).values()];
+  const all = [...operations.flatMap(signing), ...[...referenced.consentingIssuers].map(account)];
+  return [...new Map(all.map((party) => [party.name, party])).values()];
 }
 
 // src/ledger/records.ts
@@ -3589,39 +3769,108 @@ var Frontier = {
     for (const peak of peaks) hash.write(peak, output);
   }
 };
-var RecordKey = union("kind of record", 1, {
-  account: struct({ number: i64 }),
-  asset: struct({ id: AssetId }),
-  hold: struct({ id: HoldId }),
-  book: struct({ member: u16 }),
-  catalogue: struct({ member: u16 }),
-  "key-log": struct({ member: u16, log: KeyLog })
-});
-var RegisterRecord = union("kind of record", 1, {
-  account: struct({
+var FROZEN_BY_ISSUER = 4;
+var CONSENT_WITHDRAWN = 8;
+var AccountFields = converted(
+  struct({
     number: i64,
     member: u16,
     asset: AssetId,
-    status: AccountStatus,
+    status: u8,
     issuer: flag,
     keys: Keyring,
     balance: i64,
     held: i64,
     entries: hash
   }),
-  asset: struct({ id: AssetId, goods: Goods, issuer: i64, issued: i128 }),
-  hold: struct({
-    id: HoldId,
-    bodyHash: hash,
-    terms: HoldTerms,
-    state: oneOf("state of a hold", 0, ["active", "posted", "released", "expired"]),
-    remaining: i64,
-    endedMillis: count
+  (account) => ({
+    ...account,
+    status: decode(AccountStatus, Uint8Array.of(account.status & ~(FROZEN_BY_ISSUER | CONSENT_WITHDRAWN))),
+    frozenByIssuer: (account.status & FROZEN_BY_ISSUER) !== 0,
+    consentWithdrawn: (account.status & CONSENT_WITHDRAWN) !== 0
   }),
-  book: struct({ member: u16, entries: count, accounts: i32, holds: i32, highestAccount: i64 }),
-  catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
-  "key-log": struct({ member: u16, log: KeyLog, frontier: Frontier })
+  (account) => ({
+    ...account,
+    status: decode(u8, encode(AccountStatus, account.status)) | (account.frozenByIssuer ? FROZEN_BY_ISSUER : 0) | (account.consentWithdrawn ? CONSENT_WITHDRAWN : 0)
+  })
+);
+var HasConsents = mark(128);
+var ListedConsents = struct({
+  restricted: flag,
+  members: checked(
+    list(u8, struct({ member: u16, consent: oneOf("kind of consent", 1, ["given", "withdrawn"]) })),
+    (all) => all.every(({ member }, index) => member > (all[index - 1]?.member ?? -1)),
+    "an asset's consents are out of order"
+  )
 });
+var Consents = {
+  read(input) {
+    if (!HasConsents.read(input)) return { restricted: false, members: [] };
+    const consents = ListedConsents.read(input);
+    wellFormed(consents.restricted || consents.members.length > 0, "an open asset has no bytes for its consents");
+    return consents;
+  },
+  write(consents, output) {
+    const any = consents.restricted || consents.members.length > 0;
+    HasConsents.write(any, output);
+    if (any) ListedConsents.write(consents, output);
+  }
+};
+var RecordKey = union(
+  "kind of record",
+  1,
+  {
+    account: struct({ number: i64 }),
+    asset: struct({ id: AssetId }),
+    hold: struct({ id: HoldId }),
+    book: struct({ member: u16 }),
+    catalogue: struct({ member: u16 }),
+    "key-log": struct({ member: u16, log: KeyLog }),
+    counters: struct({ member: u16, group: u8 }),
+    ticket: struct({ name: hash }),
+    returns: struct({ account: i64, sequence: count })
+  },
+  { ticket: 8 }
+);
+var RegisterRecord = union(
+  "kind of record",
+  1,
+  {
+    account: AccountFields,
+    asset: struct({ id: AssetId, consents: Consents, goods: Goods, issuer: i64, issued: i128 }),
+    hold: struct({
+      id: HoldId,
+      bodyHash: hash,
+      terms: HoldTerms,
+      state: oneOf("state of a hold", 0, ["active", "posted", "released", "expired"]),
+      remaining: i64,
+      endedMillis: count
+    }),
+    book: struct({ member: u16, entries: count, accounts: i32, holds: i32, highestAccount: i64 }),
+    catalogue: struct({ member: u16, assets: list(u16, AssetId) }),
+    "key-log": struct({ member: u16, log: KeyLog, frontier: Frontier }),
+    counters: struct({
+      member: u16,
+      group: u8,
+      day: i32,
+      counters: checked(
+        list(u8, struct({ name: i64, total: i64 })),
+        (all) => all.length <= 32,
+        "a group has at most 32 counters"
+      )
+    }),
+    ticket: struct({ name: hash, deadlineMillis: count, member: u16, user: TransactionKey }),
+    returns: struct({
+      account: i64,
+      sequence: count,
+      member: u16,
+      returned: i64,
+      closesAccount: flag,
+      closesMember: flag
+    })
+  },
+  { ticket: 8 }
+);
 function emptyBook(member) {
   return { type: "book", member, entries: 0, accounts: 0, holds: 0, highestAccount: -1n };
 }
@@ -3741,6 +3990,8 @@ var ReferencedRecords = class {
   members;
   /** The assets that it names and does not define. */
   provenAssets = /* @__PURE__ */ new Map();
+  /** The issuers that must sign for an account that it opens. */
+  consentingIssuers = /* @__PURE__ */ new Set();
   #proofBundle;
   #opened = /* @__PURE__ */ new Map();
   #defined = /* @__PURE__ */ new Map();
@@ -3778,6 +4029,7 @@ var ReferencedRecords = class {
     wellFormed(!("amount" in operation) || operation.amount > 0n, "an amount must be above 0");
     switch (operation.type) {
       case "transfer":
+      case "return":
         return this.#requirePayment(operation);
       case "issue":
         return this.#requireIssued(operation.asset, operation.to);
@@ -3795,6 +4047,13 @@ var ReferencedRecords = class {
       case "post-hold":
       case "release-hold":
         return this.#requireTerms(this.terms(operation.hold));
+      case "set-restricted":
+        return this.#changeConsents(operation.asset, { restricted: operation.restricted });
+      case "set-member-consent":
+        return this.#setMemberConsent(operation);
+      case "set-account-consent":
+      case "set-issuer-freeze":
+        return this.#requireIssued(operation.asset, operation.account);
     }
   }
   #requireHolds(number, asset) {
@@ -3816,17 +4075,38 @@ var ReferencedRecords = class {
     this.account(terms.poster);
     this.account(terms.releaser);
   }
-  #define({ asset, goods, issuer }) {
+  #define({
+    asset,
+    goods,
+    issuer,
+    restricted = goods.type === "currency"
+  }) {
     const member = memberOfAsset(asset);
     wellFormed(this.account(issuer).member === member, `the issuer of ${asset} must be an account of its member`);
     wellFormed(!this.#defined.has(asset), `${asset} is defined twice`);
-    this.#defined.set(asset, { goods, issuer });
+    this.#defined.set(asset, { goods, issuer, consents: { restricted, members: [] } });
   }
   #open({ account, asset, keys }) {
     wellFormed(account >= 0n && account < 2n ** 53n, "a new account's number is at least 0, and below 2^53");
     wellFormed(!this.#opened.has(account), `account ${account} is opened twice`);
-    this.scale(asset);
-    this.#opened.set(account, { member: this.genesis.epoch.numbering.openerOf(account), asset, status: "open", keys });
+    const { issuer, consents } = this.asset(asset);
+    const member = this.genesis.epoch.numbering.openerOf(account);
+    this.#opened.set(account, { member, asset, status: "open", keys });
+    if (consents.restricted && member !== memberOfAsset(asset) && consents.members.every((named) => named.member !== member)) {
+      this.account(issuer);
+      this.consentingIssuers.add(issuer);
+    }
+  }
+  #setMemberConsent({ asset, member, consent }) {
+    wellFormed(member < this.genesis.members.length, `there is no member ${member}`);
+    wellFormed(member !== memberOfAsset(asset), `member ${member} needs no consent to hold its own asset`);
+    const others = this.asset(asset).consents.members.filter((named) => named.member !== member);
+    this.#changeConsents(asset, { members: consent === "unset" ? others : [...others, { member, consent }] });
+  }
+  #changeConsents(id, change) {
+    const asset = this.asset(id);
+    this.account(asset.issuer);
+    this.#defined.set(id, { ...asset, consents: { ...asset.consents, ...change } });
   }
 };
 
@@ -3840,18 +4120,25 @@ var Draft = class _Draft {
     this.signatures = signatures;
     holds(body.networkTag === proofBundle.genesis.networkTag, "wrong-network");
     wellFormed(body.claim === void 0, "it has a claim on payment keys, which no draft may have");
+    this.#bodies = seriesFrom(body, proofBundle.genesis.timing);
+    this.keys = this.#bodies.map(keyOf);
+    this.#tree = new MerkleTree(this.keys.map((key) => key.bodyHash));
     const { bodyHash } = keyOf(body);
     for (const [key, signature2] of signatures) {
       wellFormed(body.signers.includes(key), `this draft needs no signature from the key ${key}`);
-      const isSigned = authorises(proofBundle.genesis, key, alone(signature2), bodyHash);
+      const isSigned = authorises(proofBundle.genesis, key, this.#authorisation(signature2, 0), bodyHash);
       holds(isSigned, "bad-signature", `the key ${key} did not sign this body`);
     }
     Transaction.of(
       body,
-      body.signers.map(() => alone(BLANK_SIGNATURE))
+      body.signers.map(() => this.#authorisation(BLANK_SIGNATURE, 0))
     );
     this.referenced = new ReferencedRecords(body, proofBundle);
     this.origin = originOf(body, this.referenced);
+    wellFormed(
+      body.ticket === void 0 || nameOfTicket(body.ticket) === nameOfTicket(this.#ticketUntil(body.ticket.deadlineMillis)),
+      "its ticket is not the one that its terms and parties give"
+    );
   }
   body;
   proofBundle;
@@ -3859,6 +4146,10 @@ var Draft = class _Draft {
   referenced;
   /** The party whose id the draft uses. */
   origin;
+  /** The keys of all the bodies that a signature covers, earliest first. Without a deadline there is one. */
+  keys;
+  #bodies;
+  #tree;
   /** Fetches the proof of everything that a body names, so that the other parties need no network. It signs nothing. */
   static async of(client, body, options) {
     const proofBundle = new ProofBundle(client.genesis);
@@ -3891,6 +4182,22 @@ var Draft = class _Draft {
     for (const proof of textsIn(proofs, "records")) proofBundle.addRecord(fromBase64(proof));
     return new _Draft(decode(Body, fromBase64(textIn(file, "body"))), proofBundle, signatures);
   }
+  /**
+   * An unsigned draft of the same terms that can settle once, at any time up to the deadline, which may be ten hours
+   * after it opens. It goes to `submitDraft`, `draftOutcome` and `cancelDraft`.
+   */
+  until(deadlineMillis) {
+    const own = `${this.body.origin}.${this.body.id}.`;
+    wellFormed(
+      !this.body.operations.some((operation) => "hold" in operation && operation.hold.startsWith(own)),
+      "a draft with a deadline cannot name a hold that it places itself"
+    );
+    return new _Draft({ ...this.body, ticket: this.#ticketUntil(BigInt(deadlineMillis)) }, this.proofBundle, /* @__PURE__ */ new Map());
+  }
+  /** The last ledger time at which it can run. */
+  get closesMillis() {
+    return windowOf(this.keys.at(-1).id, this.proofBundle.genesis.timing).closesMillis;
+  }
   /** The keys that have yet to sign. */
   get missing() {
     return this.body.signers.filter((key) => !this.signatures.has(key));
@@ -3899,14 +4206,21 @@ var Draft = class _Draft {
   async signedBy(signer) {
     const key = signer.publicKey;
     wellFormed(this.body.signers.includes(key), `this draft needs no signature from the key ${key}`);
-    const [{ signature: signature2 }] = await authorise(this.proofBundle.genesis, [this.body], signer);
+    const [{ signature: signature2 }] = await authorise(this.proofBundle.genesis, this.#bodies, signer);
     return new _Draft(this.body, this.proofBundle, new Map([...this.signatures, [key, signature2]]));
   }
-  transaction() {
+  /** The signed transaction that has one of the `keys`. Only a draft without a deadline needs none to be named. */
+  transaction(key) {
+    wellFormed(
+      key !== void 0 || this.body.ticket === void 0,
+      "no one transaction decides a draft with a deadline: give it to submitDraft"
+    );
+    const index = key === void 0 ? 0 : this.keys.findIndex((own) => isSameKey(own, key));
+    wellFormed(index >= 0, "that key is none of this draft's");
     wellFormed(this.missing.length === 0, `it is not yet signed by ${this.missing.join(", ")}`);
     return Transaction.of(
-      this.body,
-      this.body.signers.map((key) => alone(this.signatures.get(key)))
+      this.#bodies[index],
+      this.body.signers.map((signer) => this.#authorisation(this.signatures.get(signer), index))
     );
   }
   /** The file to pass on, which the `granary` command and a gateway read too. */
@@ -3921,10 +4235,15 @@ var Draft = class _Draft {
     return `${printJson({ format: FORMAT, network: genesis.network, body, signatures, proofs })}
 `;
   }
+  #authorisation(signature2, index) {
+    return { signature: signature2, index, bodies: this.keys.length, path: this.#tree.path(index) };
+  }
+  #ticketUntil(deadlineMillis) {
+    const { ticket: _, ...terms } = this.body;
+    const parties = partiesOf(terms, this.referenced).map((party) => party.origin);
+    return { terms: keyOf(terms).bodyHash, deadlineMillis, parties: parties.sort((one, other) => Number(one - other)) };
+  }
 };
-function alone(signature2) {
-  return { signature: signature2, index: 0, bodies: 1, path: [] };
-}
 
 // src/codec/instant.ts
 var CYCLE_YEARS = 400n;
@@ -3948,8 +4267,13 @@ function sentenceOf(operation, referenced) {
       return `Pay ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}.`;
     }
     case "define-asset": {
-      const { asset, goods, issuer } = operation;
-      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.`;
+      const { asset, goods, issuer, restricted = goods.type === "currency" } = operation;
+      const consent = restricted ? " Other members need that account's consent to hold it." : "";
+      return `Define ${asset} as ${goodsInWords(goods)}. Only ${account(issuer)} may issue and redeem it.${consent}`;
+    }
+    case "return": {
+      const { from, to, payment, sequence } = operation;
+      return `Return ${amount(operation.amount, from)} from ${account(from)} to ${account(to)}, of payment ${payment} (entry ${sequence}).`;
     }
     case "issue":
       return `Issue ${amount(operation.amount, operation.to)} to ${account(operation.to)}.`;
@@ -3979,6 +4303,20 @@ function sentenceOf(operation, referenced) {
       const held = `the ${amount(terms.amount, terms.from)} held for ${account(terms.to)}`;
       return `Release to ${account(terms.from)} what is left of ${held} in hold ${operation.hold}.`;
     }
+    case "set-restricted":
+      return operation.restricted ? `Require the issuer's consent to other members' new accounts in ${operation.asset}.` : `Let members open accounts in ${operation.asset} without the issuer's consent.`;
+    case "set-member-consent": {
+      const member = `${memberName(operation.member, referenced)} (member ${operation.member})`;
+      return {
+        unset: `Treat ${member} like any other member in ${operation.asset}.`,
+        given: `Consent to any accounts in ${operation.asset} at ${member}.`,
+        withdrawn: `Withdraw consent to all accounts in ${operation.asset} at ${member}. They can pay, but not be paid.`
+      }[operation.consent];
+    }
+    case "set-account-consent":
+      return operation.consent === "given" ? `Consent again to ${account(operation.account)} holding ${operation.asset}.` : `Withdraw consent to ${account(operation.account)} holding ${operation.asset}. It can pay, but not be paid.`;
+    case "set-issuer-freeze":
+      return `${operation.frozen ? "Freeze" : "Thaw"} ${account(operation.account)}, as the issuer of ${operation.asset}.`;
   }
 }
 function goodsInWords(goods) {
@@ -4001,7 +4339,6 @@ function keysInWords({ threshold, keys }) {
 function plainWords(draft, yours = []) {
   const { body, referenced } = draft;
   const parties = partiesOf(body, referenced);
-  const { opensMillis, closesMillis } = windowOf(body.id, referenced.genesis.timing);
   const words2 = {
     reference: safeText(body.reference),
     memo: safeMemo(body.memo),
@@ -4014,10 +4351,21 @@ function plainWords(draft, yours = []) {
       const names = parties.filter((party) => party.keys.keys.includes(key)).map((party) => party.name);
       return `${state} key ${key.slice(0, 16)} for ${names.join(" and ") || "nobody"}${yours.includes(key) ? " (yours)" : ""}`;
     }),
-    window: `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`,
+    window: windowInWords(draft),
     cautions: cautionsOn(draft, parties)
   };
-  return { ...words2, text: layOut(`Transaction ${body.id} of ${draft.origin.name}`, words2) };
+  return { ...words2, text: layOut(headingOf(draft), words2) };
+}
+function headingOf({ body, origin }) {
+  return body.ticket ? `Draft ${body.id} of ${origin.name}. It may run under another id, so ask for its outcome with this file.` : `Transaction ${body.id} of ${origin.name}`;
+}
+function windowInWords({ body, referenced, closesMillis }) {
+  const { opensMillis } = windowOf(body.id, referenced.genesis.timing);
+  if (body.ticket === void 0) {
+    return `It can run from ${instant(opensMillis)} to ${instant(closesMillis)}, and at no other time.`;
+  }
+  const time = (millis) => instant(millis).replace(/^(.*)T(.{8}).*$/, "$2 UTC on $1");
+  return `Its deadline is ${time(closesMillis)}. Once all have signed, whoever has this file can settle it, once, at any moment from ${time(opensMillis)} until then. Until it settles, any party that signs it can call it off.`;
 }
 function cautionsOn({ body, proofBundle }, parties) {
   const cautions = parties.filter(({ keys }) => keys.keys.filter((key) => body.signers.includes(key)).length < keys.threshold).map(({ name }) => `WARNING: by its proofs, these keys cannot sign for ${name}. If it is yours now, they can.`);
@@ -4049,23 +4397,6 @@ function layOut(heading, words2) {
   ].join("\n");
 }
 
-// src/files/file-kind.ts
-var FORMAT2 = /^granary-(receipt|payment|statement|draft|evidence)-\d+$/;
-function fileKindOf(text2) {
-  if (isStatementCsv(text2)) return "statement";
-  let fields3;
-  try {
-    fields3 = JSON.parse(text2);
-  } catch {
-    return "other";
-  }
-  if (typeof fields3?.format === "string") return FORMAT2.exec(fields3.format)?.[1] ?? "other";
-  return fields3?.protocol_version === void 0 ? "other" : "genesis";
-}
-function isStatementCsv(text2) {
-  return /^\uFEFF?row,/.test(text2);
-}
-
 // src/ledger/entry.ts
 var Kind2 = oneOf("kind of entry", 0, [
   "transfer",
@@ -4079,7 +4410,12 @@ var Kind2 = oneOf("kind of entry", 0, [
   "freeze",
   "thaw",
   "close",
-  "rekey"
+  "rekey",
+  "issuer-freeze",
+  "issuer-thaw",
+  "consent-withdrawn",
+  "consent-given",
+  "return"
 ]);
 var Entry = struct({
   previous: hash,
@@ -4099,6 +4435,9 @@ var Entry = struct({
   held: i64,
   reference: Reference
 });
+function linkOf({ kind, reference }) {
+  return kind === "return" ? { returns: reference.replace(/ .*/s, "") } : {};
+}
 function entryHash(entry) {
   return hashOf("entry", Entry, entry);
 }
@@ -4203,7 +4542,7 @@ function before(entry) {
 }
 
 // src/files/payment-file.ts
-var FORMAT3 = "granary-payment-2";
+var FORMAT2 = "granary-payment-2";
 var PaymentProof = struct({
   // The account's entry before the transaction, if it has one, and then the transaction's own.
   chain: list(i32, Entry),
@@ -4214,7 +4553,7 @@ var PaymentProof = struct({
 });
 function verifyPaymentFile(known, text2) {
   return find((trail) => {
-    const shown = openFile(known, FORMAT3, text2);
+    const shown = openFile(known, FORMAT2, text2);
     const genesis = withCarried(known, objectIn(shown, "proof"));
     const bytes2 = fromHex(textIn(objectIn(shown, "proof"), "payment"));
     const payment = checkPayment(genesis, bytes2, trail);
@@ -4258,7 +4597,7 @@ function checkPayment(genesis, bytes2, trail) {
 }
 function fields(genesis, { id, reference, account, scale: scale2, entries }, proof) {
   return {
-    format: FORMAT3,
+    format: FORMAT2,
     network: genesis.network,
     id,
     outcome: "settled",
@@ -4266,6 +4605,7 @@ function fields(genesis, { id, reference, account, scale: scale2, entries }, pro
     asset: account.asset,
     reference,
     entries: entries.map((entry) => ({
+      ...linkOf(entry),
       kind: entry.kind,
       counterparty: entry.counterparty,
       amount: formatAmount(entry.amount, scale2),
@@ -4279,33 +4619,287 @@ function fields(genesis, { id, reference, account, scale: scale2, entries }, pro
   };
 }
 
+// src/proof/list.ts
+var PAGE_RECORDS = 1024;
+var PAGE_STRETCHES = 64;
+var LOWEST_HOLD = "0.00000000-0000-7000-8000-000000000000.0";
+var Selection = union("kind of list", 1, {
+  accounts: struct({ member: u16 }),
+  holders: struct({ asset: AssetId }),
+  holds: struct({ account: i64, asPayer: flag, asPayee: flag }),
+  "holders-among": struct({ asset: AssetId, accounts: list(u16, i64) })
+});
+var CLAIM = {
+  selection: Selection,
+  from: RecordKey,
+  limit: u16,
+  floorHeight: count,
+  keys: list(u16, RecordKey),
+  next: optional(RecordKey)
+};
+var Claim2 = struct(CLAIM);
+var AttestedKeys = struct({ ...CLAIM, executors: Signatures });
+var ListProof = checked(
+  struct({
+    stretches: list(u8, AttestedKeys),
+    leaves: list(u16, struct({ slot: i32, leaf: RegisterLeaf })),
+    path: MultiPath,
+    seal: Seal
+  }),
+  ({ stretches, leaves }) => stretches.length > 0 && stretches.length <= PAGE_STRETCHES && leaves.length <= PAGE_RECORDS,
+  "a page of a list is empty or too long"
+);
+function firstKey(selection, cursor) {
+  encode(Selection, selection);
+  wellFormed(selection.type === "holds" || /^\d{1,18}$/.test(cursor ?? "0"), "the cursor is no account's number");
+  const key = selection.type === "holds" ? { type: "hold", id: cursor ?? LOWEST_HOLD } : { type: "account", number: BigInt(cursor ?? 0) };
+  encode(RecordKey, key);
+  return key;
+}
+function checkList(genesis, selection, cursor, proof) {
+  const { stretches, seal } = proof;
+  checkSeal(genesis, seal);
+  const asked = toHex(encode(Selection, selection));
+  let next = firstKey(selection, cursor);
+  for (const stretch of stretches) {
+    holds(toHex(encode(Selection, stretch.selection)) === asked, "wrong-subject", "it is another list");
+    holds(next !== void 0 && bytesOf(next) === bytesOf(stretch.from), "withheld-entries");
+    checkAttested(genesis, seal, stretch);
+    next = stretch.next;
+  }
+  return {
+    records: recordsIn(proof).filter((record) => matches(selection, record)),
+    nextCursor: next?.type === "hold" ? next.id : next?.type === "account" ? `${next.number}` : void 0,
+    floorHeight: Math.min(seal.attestation.height, ...stretches.map(({ floorHeight }) => floorHeight))
+  };
+}
+function checkAttested(genesis, seal, stretch) {
+  const epoch = genesis.epochAt(epochOf(seal));
+  checkQuorum(epoch.execution, epoch.bytesToSign("list", hash, hashOf("list", Claim2, stretch)), stretch.executors);
+}
+function recordsIn({ stretches, leaves, path, seal }) {
+  const hashes = leaves.map(({ slot, leaf }) => ({ index: slot, hash: hashOf("leaf", RegisterLeaf, leaf) }));
+  holds(provesAll(path, hashes, seal.state.records, seal.state.registerRoot), "bad-proof");
+  const byKey = new Map(leaves.map(({ leaf }) => [bytesOf(leaf.record), leaf.record]));
+  return stretches.flatMap(({ keys }) => keys.map(bytesOf)).flatMap((key) => {
+    holds(byKey.has(key) || leaves.some(({ leaf }) => covers(leaf, key)), "bad-proof");
+    return byKey.get(key) ?? [];
+  });
+}
+function matches(selection, record) {
+  return selection.type === "holds" ? record.type === "hold" && record.state === "active" : record.type === "account";
+}
+
+// src/proof/asset-feed.ts
+var SLICE_ENTRIES = 4096;
+var FULL_BYTES = 3 << 19;
+var FULL_BLOCKS = 4096;
+var Place = checked(
+  struct({ height: count, index: i32 }),
+  ({ height, index }) => height >= 1 && index >= 0,
+  "no entry has that place"
+);
+var Entries = rest(Entry);
+var Slice = struct({
+  entries: converted(
+    bytes(i32),
+    (packed) => decode(Entries, packed),
+    (entries) => encode(Entries, entries)
+  ),
+  path: Path
+});
+var AssetFeedProof = struct({
+  from: Place,
+  blocks: list(u16, BlockRecord),
+  path: MultiPath,
+  slices: list(u16, Slice),
+  seal: Seal,
+  holders: AttestedKeys
+});
+function placeOf(cursor) {
+  const [, height, index] = /^(\d{1,15})(?:-(\d{1,9}))?$/.exec(cursor) ?? [];
+  wellFormed(height !== void 0, "the cursor of an asset's feed is HEIGHT or HEIGHT-INDEX");
+  return Number(height) === 0 ? { height: 1, index: 0 } : { height: Number(height), index: Number(index ?? 0) };
+}
+function checkAssetFeed(genesis, asset, cursor, proof) {
+  const { seal, holders } = proof;
+  holds(textOf(proof.from) === textOf(placeOf(cursor)), "wrong-subject", "it is another page of a feed");
+  checkSeal(genesis, seal);
+  const { entries, next } = checkSpan(proof);
+  const { selection, from } = holders;
+  holds(selection.type === "holders-among" && selection.asset === asset, "wrong-subject", "it is another asset's feed");
+  const asked = new Set(selection.accounts);
+  const isWhole = from.type === "account" && from.number === 0n && holders.next === void 0;
+  holds(
+    isWhole && holders.floorHeight >= seal.attestation.height && entries.every(({ account }) => asked.has(account)),
+    "withheld-entries"
+  );
+  checkAttested(genesis, seal, holders);
+  const inAsset = new Set(holders.keys.flatMap((key) => key.type === "account" ? key.number : []));
+  return {
+    entries: entries.filter(({ account }) => inAsset.has(account)),
+    nextCursor: textOf(next),
+    hasMore: next.height <= seal.attestation.height
+  };
+}
+function checkSpan(proof) {
+  const { from, blocks, path, slices, seal } = proof;
+  const leaves = blocks.map((block, at) => ({ index: from.height - 1 + at, hash: hashOf("leaf", BlockRecord, block) }));
+  holds(provesAll(path, leaves, seal.attestation.height, seal.state.historyRoot), "false-entries");
+  const due = slicesDue(proof);
+  const entries = slices.flatMap((slice) => {
+    const turn = due.next().value;
+    holds(turn !== void 0, "false-entries");
+    const { block, index } = turn;
+    const { root } = new MerkleTree(slice.entries.map(entryHash));
+    const reached = rootFrom(slice.path, root, index / SLICE_ENTRIES, Math.ceil(block.entries / SLICE_ENTRIES));
+    holds(
+      reached === block.entriesRoot && slice.entries.length === Math.min(SLICE_ENTRIES, block.entries - index),
+      "false-entries"
+    );
+    return slice.entries.map((entry, at) => ({ ...entry, nextCursor: textOf({ height: block.height, index: index + at + 1 }) })).slice(block.height === from.height ? Math.max(0, from.index - index) : 0);
+  });
+  const lacking = due.next().value;
+  const after = blocks.length === 0 ? from : { height: from.height + blocks.length, index: 0 };
+  const next = lacking ? { height: lacking.block.height, index: lacking.index } : after;
+  const isFull = () => slices.reduce((sum, slice) => sum + encode(Entries, slice.entries).length, 0) >= FULL_BYTES;
+  holds(
+    next.height > seal.attestation.height || next.height - from.height === FULL_BLOCKS || isFull(),
+    "withheld-entries"
+  );
+  return { entries, next };
+}
+function* slicesDue({
+  from,
+  blocks
+}) {
+  for (const block of blocks) {
+    const first = block.height === from.height ? from.index - from.index % SLICE_ENTRIES : 0;
+    for (let index = first; index < block.entries; index += SLICE_ENTRIES) yield { block, index };
+  }
+}
+function textOf({ height, index }) {
+  return `${height}-${index}`;
+}
+
+// src/proof/offline.ts
+function verifyAccount(genesis, number, proof) {
+  return verifyRecord(genesis, { type: "account", number: BigInt(number) }, proof);
+}
+function verifyRecord(genesis, key, proof) {
+  const bytes2 = bytesOf2(proof);
+  const decoded = decode(RecordProof, bytes2);
+  return reading(genesis, checkRecord(genesis, key, decoded), decoded.seal, bytes2);
+}
+function verifyFeedPage(genesis, member, cursor, proof) {
+  const bytes2 = bytesOf2(proof);
+  const decoded = decode(FeedProof, bytes2);
+  return reading(genesis, checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes2);
+}
+function verifyAssetFeedPage(genesis, asset, cursor, proof) {
+  const bytes2 = bytesOf2(proof);
+  const decoded = decode(AssetFeedProof, bytes2);
+  return reading(genesis, checkAssetFeed(genesis, asset, cursor, decoded), decoded.seal, bytes2);
+}
+function verifyListPage(genesis, selection, cursor, proof) {
+  const bytes2 = bytesOf2(proof);
+  const decoded = decode(ListProof, bytes2);
+  return reading(genesis, checkList(genesis, selection, cursor, decoded), decoded.seal, bytes2);
+}
+function verifyStatement(genesis, proof) {
+  const bytes2 = bytesOf2(proof);
+  const decoded = decode(StatementProof, bytes2);
+  return reading(genesis, checkStatement(genesis, decoded), decoded.account.seal, bytes2, sealsOf(decoded));
+}
+function reading(genesis, value, seal, proof, all = [seal]) {
+  return {
+    value,
+    height: seal.attestation.height,
+    timeMillis: seal.attestation.timeMillis,
+    seal,
+    proof,
+    ...isHistoric(genesis, all) && { historic: true }
+  };
+}
+function bytesOf2(proof) {
+  return typeof proof === "string" ? fromBase64(proof) : proof;
+}
+
+// src/proof/return.ts
+var Paths = struct({ proven: ProvenEntry, block: ProvenBlock, state: StateSummary });
+function returnOfFirst(genesis, page, account, amount) {
+  const [first] = page.blocks;
+  const proven = first?.entries[0];
+  wellFormed(
+    first !== void 0 && proven?.entry.account === account,
+    `account ${account} has no entry ${page.cursor}`
+  );
+  const { entry } = proven;
+  wellFormed(
+    entry.amount > 0n && (entry.kind === "transfer" || entry.kind === "post"),
+    `entry ${entry.sequence} is no payment to account ${account}`
+  );
+  const { seal } = page.book;
+  const epoch = genesis.epochAt(epochOf(seal));
+  return {
+    type: "return",
+    from: account,
+    to: entry.counterparty,
+    amount: amount ?? entry.amount,
+    payment: holdId(entry.transaction, entry.step),
+    sequence: BigInt(entry.sequence),
+    evidence: {
+      paths: encode(Paths, { proven, block: first.block, state: seal.state }),
+      attested: epoch.bytesToSign("attestation", Attestation, seal.attestation),
+      witnesses: seal.executors.map(({ signer, signature: signature2 }) => ({
+        key: epoch.execution.keys[signer],
+        signature: signature2
+      }))
+    }
+  };
+}
+
 // src/proof/receipt.ts
-var Outcome = oneOf("outcome", 0, [
-  "settled",
-  "insufficient-funds",
-  "bad-amount",
-  "unknown-account",
-  "same-account",
-  "overflow",
-  "missing-signer",
-  "conflict",
-  "wrong-key",
-  "unknown-origin",
-  "wrong-asset",
-  "unknown-asset",
-  "not-issuer",
-  "account-frozen",
-  "account-closed",
-  "account-in-use",
-  "already-exists",
-  "not-permitted",
-  "unknown-hold",
-  "hold-spent",
-  "hold-expired",
-  "register-full",
-  "not-claimant",
-  "key-taken"
-]);
+var Outcome = oneOf(
+  "outcome",
+  0,
+  [
+    "settled",
+    "insufficient-funds",
+    "bad-amount",
+    "unknown-account",
+    "same-account",
+    "overflow",
+    "missing-signer",
+    "conflict",
+    "wrong-key",
+    "unknown-origin",
+    "wrong-asset",
+    "unknown-asset",
+    "not-issuer",
+    "account-frozen",
+    "account-closed",
+    "account-in-use",
+    "already-exists",
+    "not-permitted",
+    "unknown-hold",
+    "hold-spent",
+    "hold-expired",
+    "register-full",
+    "not-claimant",
+    "key-taken",
+    "no-consent",
+    "frozen-by-issuer",
+    "over-limit",
+    "ticket-used",
+    "bad-ticket",
+    "tickets-full",
+    "unproven-payment",
+    "over-returned",
+    "payment-too-old"
+  ],
+  { "ticket-used": 27 }
+);
 var LEAVE_THE_ID_UNUSED = [
   "conflict",
   "wrong-key",
@@ -4315,6 +4909,9 @@ var LEAVE_THE_ID_UNUSED = [
 ];
 function usesId(outcome) {
   return !LEAVE_THE_ID_UNUSED.includes(outcome);
+}
+function usesTicket(outcome) {
+  return ![...LEAVE_THE_ID_UNUSED, "ticket-used", "bad-ticket", "tickets-full"].includes(outcome);
 }
 var Result = struct({ key: TransactionKey, outcome: Outcome });
 var ProvenResult = struct({ result: Result, position: i32, path: Path });
@@ -4348,12 +4945,871 @@ function checkExpiry(genesis, key, executors, epoch = genesis.epoch) {
   checkQuorum(epoch.execution, epoch.bytesToSign("absence", TransactionKey, key), executors);
 }
 
+// src/gateway/transport.ts
+var MAX_IDLE_CONNECTIONS = 2048;
+var IDLE_MILLIS = 2e4;
+function usualTransport(gateway) {
+  const http = gateway.protocol === "https:" ? nodeHttps : nodeHttp;
+  if (http === void 0) return overFetch(fetch);
+  const agent = new http.Agent({ keepAlive: true, maxFreeSockets: MAX_IDLE_CONNECTIONS, timeout: IDLE_MILLIS });
+  return ({ url, method, headers, body, maxBytes, signal }) => new Promise((resolve, reject) => {
+    const request = http.request(url, { method, headers, agent }, (response) => {
+      const text2 = new BoundedText(maxBytes);
+      response.on("data", (chunk) => text2.add(chunk) || fail(tooLong()));
+      response.on("end", () => resolve({ status: response.statusCode ?? 0, text: text2.whole() }));
+      response.on("error", reject);
+    });
+    const fail = (error) => {
+      reject(error);
+      request.destroy();
+    };
+    request.on("error", reject);
+    const abort = () => fail(new Error("the time is up"));
+    signal.addEventListener("abort", abort);
+    request.on("close", () => signal.removeEventListener("abort", abort));
+    request.on("upgrade", (_, socket) => {
+      socket.destroy();
+      reject(new Error("the reply is not HTTP"));
+    });
+    request.end(body);
+  });
+}
+function overFetch(send) {
+  return async ({ url, maxBytes, ...request }) => {
+    const response = await send(url, { ...request, cache: "no-store", redirect: "error" });
+    const text2 = new BoundedText(maxBytes);
+    const write = (chunk) => {
+      if (!text2.add(chunk)) throw tooLong();
+    };
+    await response.body?.pipeTo(new WritableStream({ write }));
+    return { status: response.status, text: text2.whole() };
+  };
+}
+var UTF_8 = new TextDecoder();
+var BoundedText = class {
+  constructor(maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+  maxBytes;
+  #chunks = [];
+  #length = 0;
+  add(chunk) {
+    this.#length += chunk.length;
+    return this.#length <= this.maxBytes && this.#chunks.push(chunk) > 0;
+  }
+  whole() {
+    return UTF_8.decode(this.#chunks.length === 1 ? this.#chunks[0] : joined(this.#chunks));
+  }
+};
+function tooLong() {
+  return new Error("the reply is too long");
+}
+
+// src/gateway/link.ts
+var MAX_REPLY_BYTES = 16 * 2 ** 20;
+var FIRST_PAUSE_MILLIS = 50;
+var LONGEST_PAUSE_MILLIS = 2e3;
+var UNPROVABLE = { status: 200, code: "unprovable" };
+var Link = class {
+  #base;
+  #transport;
+  #authorization;
+  constructor(gateway, send, token) {
+    this.#authorization = token === void 0 ? {} : { Authorization: `Bearer ${token.trim()}` };
+    this.#transport = send ? overFetch(send) : usualTransport(new URL(gateway));
+    this.#base = new URL(gateway).href.replace(/\/$/, "");
+  }
+  /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
+  async ask(question, deadline) {
+    let last;
+    for (let pauseMillis = FIRST_PAUSE_MILLIS; !deadline.aborted; pauseMillis *= 2) {
+      try {
+        return await this.#askOnce(question, deadline);
+      } catch (error) {
+        if (isVerdict(error)) throw new GatewayLiedError(question.about, error);
+        if (!(error instanceof NoAnswerError)) throw error;
+        if (!deadline.aborted || error.problem !== void 0) last = error;
+        if (!isWorthRetrying(error.problem)) break;
+      }
+      await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
+    }
+    throw new NoAnswerError(
+      `the gateway proved nothing about ${question.about}: ${last?.message ?? "it did not reply"}`,
+      last?.problem
+    );
+  }
+  async #askOnce(question, deadline) {
+    const { status, reply } = await this.exchange(question, deadline);
+    const answer = await question.believe(reply, deadline);
+    if (answer !== void 0) return answer;
+    const problem = { status, code: textOf2(reply.code), detail: textOf2(reply.detail) };
+    throw new NoAnswerError(
+      `it replied ${status}${problem.detail ? `, ${JSON.stringify(problem.detail)}` : ""}`,
+      problem
+    );
+  }
+  /** Sends a request once, and believes nothing. */
+  async exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
+    const headers = { ...own, ...this.#authorization };
+    const request = body === void 0 ? { method: "GET", headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
+    try {
+      const { status, text: text2 } = await this.#transport({ ...request, url: this.#base + path, maxBytes, signal });
+      return { status, reply: fieldsOf(text2) };
+    } catch (error) {
+      const { message, cause } = error;
+      throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
+    }
+  }
+};
+function proofIn(reply, name = "proof") {
+  const field = reply[name];
+  if (field === void 0 || field === null) return void 0;
+  wellFormed(typeof field === "string", `"${name}" is not text`);
+  return fromBase64(field);
+}
+function unprovable(reason) {
+  return new NoAnswerError(reason, UNPROVABLE);
+}
+function isWorthRetrying(problem) {
+  if (problem === UNPROVABLE) return false;
+  return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
+}
+function fieldsOf(text2) {
+  try {
+    const parsed = JSON.parse(text2);
+    return isObject(parsed) ? parsed : {};
+  } catch {
+    return {};
+  }
+}
+function textOf2(value) {
+  return typeof value === "string" ? value.slice(0, 500) : void 0;
+}
+function pause(millis, deadline) {
+  return new Promise((resolve) => {
+    const end = () => {
+      clearTimeout(timer);
+      deadline?.removeEventListener("abort", end);
+      resolve();
+    };
+    const timer = setTimeout(end, deadline?.aborted ? 0 : millis);
+    deadline?.addEventListener("abort", end);
+  });
+}
+
+// src/gateway/answer.ts
+function answerIn(genesis, key, reply) {
+  const result = reply.result ?? reply;
+  const absence = proofIn(result, "absence");
+  if (absence !== void 0) {
+    const executors = decode(Signatures, absence);
+    requirePresent(epochOfExpiry(genesis, key, executors) < genesis.epoch.number);
+    return { status: "expired", key, executors };
+  }
+  const proof = proofIn(result);
+  if (proof === void 0) return void 0;
+  const displacement = proofIn(result, "displacement");
+  const receipt = {
+    ...decode(Receipt, proof),
+    ...displacement && { displacement: decode(Signatures, displacement) }
+  };
+  const outcome = checkReceipt(genesis, key, receipt);
+  requirePresent(isHistoric(genesis, [receipt.seal]));
+  const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
+  return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
+}
+function requirePresent(historic = false) {
+  if (historic) throw new NoAnswerError("its proof is of an epoch that has ended");
+}
+function epochOfExpiry(genesis, key, executors) {
+  for (let number = genesis.epoch.number; ; number--) {
+    try {
+      checkExpiry(genesis, key, executors, genesis.epochAt(number));
+      return number;
+    } catch (error) {
+      if (number === 0 || !(error instanceof ProofError)) throw error;
+    }
+  }
+}
+
+// src/gateway/floor.ts
+function bindingPart(height, epoch, ends) {
+  return epoch === void 0 ? height : Math.min(height, ends[epoch] ?? height);
+}
+var Floor = class {
+  constructor(genesis, store) {
+    this.genesis = genesis;
+    this.store = store;
+  }
+  genesis;
+  store;
+  #byEpoch = /* @__PURE__ */ new Map();
+  #loaded = { height: 0, inEpoch: 0 };
+  async height() {
+    const inEpoch = this.genesis.epoch.number;
+    const ends = Array.from({ length: inEpoch }, (_, ended) => this.genesis.epochAt(ended + 1).opening.height);
+    if (this.#loaded.inEpoch !== inEpoch) this.#loaded = { height: 0, inEpoch };
+    const loaded2 = this.#loaded;
+    const stored = checkedHeight(await this.store?.load(ends) ?? 0);
+    loaded2.height = Math.max(loaded2.height, stored);
+    return Math.max(
+      loaded2.height,
+      ...[...this.#byEpoch].map(([epoch, { height }]) => bindingPart(height, epoch, ends))
+    );
+  }
+  /** Notes a height that has just been proven. */
+  raiseToProven(height) {
+    return this.raise(height, this.genesis.epoch.number);
+  }
+  async raise(height, epoch) {
+    const seen = this.#byEpoch.get(epoch) ?? { height: 0, keptHeight: 0 };
+    seen.height = Math.max(seen.height, checkedHeight(height));
+    this.#byEpoch.set(epoch, seen);
+    if (height <= seen.keptHeight) return;
+    await this.store?.raise(height, epoch);
+    seen.keptHeight = Math.max(seen.keptHeight, height);
+  }
+};
+function checkedHeight(height) {
+  if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
+  return height;
+}
+
+// src/gateway/follow.ts
+var QUIET_FEED_PAUSE_MILLIS = 100;
+async function* entriesOf(pageAt, cursor, signal) {
+  for (let next = cursor; !signal?.aborted; ) {
+    try {
+      const page = await pageAt(next);
+      next = page.nextCursor;
+      yield* page.entries;
+      if (page.entries.length === 0 && !page.hasMore) await pause(QUIET_FEED_PAUSE_MILLIS, signal);
+    } catch (error) {
+      if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;
+    }
+  }
+}
+
+// src/gateway/handovers.ts
+var MAX_BYTES3 = 64 * 2 ** 20;
+function askAcrossEpochs(link, genesis, question, deadline) {
+  const believe = async (reply) => {
+    genesis.epoch.requireKnownVersion();
+    try {
+      return await question.believe(reply, deadline);
+    } catch (error) {
+      if (!(error instanceof ProofError && (error.fault === "unknown-epoch" || hasAbsence(reply)))) throw error;
+      await fetchHandovers(link, genesis, deadline);
+      genesis.epoch.requireKnownVersion();
+      return question.believe(reply, deadline);
+    }
+  };
+  return link.ask({ ...question, believe }, deadline);
+}
+function hasAbsence(reply) {
+  return (reply.result ?? reply).absence !== void 0;
+}
+async function fetchHandovers(link, genesis, deadline) {
+  const path = `/v1/handovers?after=${Math.max(0, genesis.epoch.number - 1)}`;
+  const { status, reply } = await link.exchange({ path, maxBytes: MAX_BYTES3 }, deadline);
+  if (status >= 500 || status === 429) throw new NoAnswerError("it did not give the handovers", { status });
+  genesis.learn(reply.handovers === void 0 ? [] : textsIn(reply, "handovers"));
+}
+
+// src/gateway/voucher.ts
+var KeyVoucher = struct({ member: u16, key: text(i32), outcome: text(i32), bodyHash: hash });
+function memberVouchingIn(genesis, result, key, bodyHash) {
+  const { voucher, outcome } = result;
+  wellFormed(isObject(voucher) && typeof outcome === "string", "no member vouches that the outcome is of this key");
+  const { member, epoch, signature: signature2 } = voucher;
+  wellFormed(isCount(member) && isCount(epoch) && isSignature(signature2), "its voucher is malformed");
+  const signer = genesis.epochAt(epoch).members[member]?.clientKey;
+  holds(signer !== void 0, "unknown-signer");
+  requirePresent(signer !== genesis.members[member]?.clientKey);
+  const signed = genesis.bytesToSign("keyVoucher", KeyVoucher, { member, key, outcome, bodyHash });
+  holds(verifySignature(signer, signed, signature2), "wrong-subject", "the outcome is not of this key");
+  return member;
+}
+function isCount(value) {
+  return Number.isSafeInteger(value) && value >= 0;
+}
+function isSignature(value) {
+  return typeof value === "string" && /^[0-9a-f]{128}$/.test(value);
+}
+
+// src/gateway/keyed-transfer.ts
+function keyedAnswerIn(genesis, reply, asked) {
+  const result = reply.result ?? reply;
+  const bytes2 = proofIn(result, "transaction");
+  if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
+  const transaction = Transaction.parse(bytes2);
+  const answer = answerIn(genesis, transaction.key, reply);
+  if (answer === void 0) return void 0;
+  transaction.verify(genesis);
+  const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
+  holds(isOrdered, "wrong-subject", "the transaction is another payment");
+  const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
+  const isPayers = memberNamedBy(transaction, answer, asked) === member;
+  requirePayersMember(member, asked, isPayers);
+  return { ...answer, transaction, member };
+}
+function memberNamedBy({ body }, answer, { order }) {
+  if (order === void 0 || body.origin !== order.from || answer.status === "expired") return void 0;
+  if (answer.status === "refused" && !usesId(answer.outcome)) return void 0;
+  const signed = order.keys.keys.filter((key) => body.signers.includes(key));
+  return signed.length >= order.keys.threshold ? body.claim?.member : void 0;
+}
+function answerWithoutTransaction(genesis, result, asked) {
+  if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
+  if (result.voucher === void 0) return void 0;
+  if (result.body_hash !== void 0) throw unprovable("it no longer has the key's transaction");
+  const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
+  requirePayersMember(member, asked, false);
+  return { status: "cancelled", member };
+}
+function requirePayersMember(member, asked, isNamedByPayer) {
+  if (asked.member !== void 0) {
+    holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
+  } else if (!isNamedByPayer) {
+    throw unprovable(
+      'the key may have paid, but this client does not know whose keys it means. Give it the option "member"'
+    );
+  }
+}
+function pays({ body }, { from, to, amount, reference = "" }) {
+  const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
+  return legs.length === body.operations.length && legs.length <= 2 && legs[0]?.from === from && legs.at(-1)?.to === to && (legs.length === 1 || legs[1]?.from !== from) && body.reference === reference;
+}
+
+// src/gateway/list-path.ts
+function pathOfList(selection, { cursor, limit }) {
+  firstKey(selection, cursor);
+  const query = new URLSearchParams({ limit: `${limit ?? 1024}`, ...cursor !== void 0 && { cursor } });
+  switch (selection.type) {
+    case "accounts":
+      return `/v1/members/${selection.member}/accounts?${query}`;
+    case "holders":
+      return `/v1/assets/${selection.asset}/holders?${query}`;
+    case "holds": {
+      const { account, asPayer, asPayee } = selection;
+      wellFormed(asPayer || asPayee, "the account must be the payer, the payee or both");
+      return `/v1/accounts/${account}/holds?${query}&side=${asPayer ? asPayee ? "both" : "payer" : "payee"}`;
+    }
+  }
+}
+
+// src/gateway/orderers-time.ts
+var MAX_SEAL_AGE_MILLIS = 3e4;
+var Finalization = struct({ vote: Vote, orderers: Signatures });
+var OrderersTime = class {
+  constructor(link, genesis, now) {
+    this.link = link;
+    this.genesis = genesis;
+    this.now = now;
+  }
+  link;
+  genesis;
+  now;
+  #provenMillis = 0;
+  /** Requires proof that the epoch went on until that time, or until lately. Later epochs' seals have their own. */
+  async require(claimedMillis, deadline) {
+    if (this.genesis.epoch.number === 0) await this.#prove(claimedMillis, deadline);
+  }
+  /** Requires proof that the newest known epoch went on until lately, and so that its members' keys still count. */
+  requireRecent(deadline) {
+    return this.#prove(this.now(), deadline);
+  }
+  async #prove(claimedMillis, deadline) {
+    const { epoch } = this.genesis;
+    const neededMillis = Math.min(claimedMillis, this.now() - MAX_SEAL_AGE_MILLIS);
+    if (this.#provenMillis >= neededMillis) return;
+    const since = Math.ceil(Math.min(claimedMillis, neededMillis + MAX_SEAL_AGE_MILLIS / 2));
+    const { status, reply } = await this.link.exchange({ path: `/v1/tip?since=${since}&wait=5` }, deadline);
+    const [headerBytes, votes] = [proofIn(reply, "header"), proofIn(reply, "finalization")];
+    if (headerBytes === void 0 || votes === void 0) {
+      const reason = `it replied ${status} at /v1/tip, which gateways have from release 0.4.0`;
+      throw isWorthRetrying({ status }) ? new NoAnswerError(reason) : unprovable(reason);
+    }
+    const header = decode(BlockHeader, headerBytes);
+    const { vote, orderers } = decode(Finalization, votes);
+    requirePresent(this.genesis.epochAt(epochOfView(vote.view)) !== epoch || this.genesis.epoch !== epoch);
+    holds(vote.choice === "finalize" && vote.block === hashOf("blockHeader", BlockHeader, header), "not-finalized");
+    checkQuorum(epoch.ordering, epoch.bytesToSign("vote", Vote, vote), orderers);
+    this.#provenMillis = Math.max(this.#provenMillis, header.timeMillis);
+    if (this.#provenMillis < neededMillis) throw new NoAnswerError("no orderers vouch for the time of its proof");
+  }
+};
+
+// src/gateway/statement-reply.ts
+function statementIn(genesis, number, period, reply) {
+  const statement = reply.proof?.statement;
+  if (typeof statement !== "string") return absenceIn(genesis, number, reply);
+  const read = verifyStatement(genesis, fromHex(statement));
+  const toMillis = Math.min(period.toMillis ?? Number.POSITIVE_INFINITY, read.timeMillis + 1);
+  const fromMillis = Math.min(period.fromMillis ?? 0, toMillis);
+  holds(read.value.account.number === number, "wrong-subject", "the statement is of another account");
+  const isPage = period.limit !== void 0 && read.value.fromMillis > fromMillis && read.value.entries.length > 0;
+  const isThePeriod = (read.value.fromMillis === fromMillis || isPage) && read.value.toMillis === toMillis;
+  holds(isThePeriod, "wrong-subject", "the statement is of another period");
+  return read;
+}
+function absenceIn(genesis, number, reply) {
+  const proof = proofIn(reply);
+  if (proof === void 0) return void 0;
+  const read = verifyAccount(genesis, number, proof);
+  holds(read.value === void 0, "wrong-subject", "the account exists, but there is no statement");
+  return { ...read, value: void 0 };
+}
+
+// src/gateway/client.ts
+var USUAL_TIMEOUT_MILLIS = 3e4;
+var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
+var MAX_STATEMENT_PAGE_BYTES = 256 * 2 ** 20;
+var MAX_ASSET_PAGE_BYTES = 24 * 2 ** 20;
+var MAX_PAYERS_KEPT = 1e5;
+var GranaryClient = class {
+  genesis;
+  #link;
+  #floor;
+  #now;
+  #orderersTime;
+  #payers = /* @__PURE__ */ new Map();
+  #scales = /* @__PURE__ */ new Map();
+  #member;
+  #mayLackHandover = false;
+  constructor(options) {
+    this.genesis = options.genesis;
+    this.#link = new Link(options.gateway, options.fetch, options.token);
+    this.#floor = new Floor(this.genesis, options.floor);
+    this.#now = options.now ?? Date.now;
+    this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
+    this.#member = options.member;
+  }
+  /** The highest height that this client, or one that shares its store, has seen saved or read. */
+  floor() {
+    return this.#floor.height();
+  }
+  /** Makes later reads reflect a height that was seen elsewhere, such as in a receipt that the payer sent. */
+  raiseFloor(height) {
+    return this.#floor.raise(height);
+  }
+  /** Sends a transaction until its outcome is proven. Sending it again, at any time, is safe and gets the same. */
+  async submit(transaction, options) {
+    try {
+      transaction.verify(this.genesis);
+    } catch (cause) {
+      if (cause instanceof ProofError) return { status: "invalid", key: transaction.key, cause };
+      throw cause;
+    }
+    const body = JSON.stringify({ transaction: toBase64(transaction.bytes) });
+    return this.#answer(transaction.key, { path: "/v1/transactions", body }, options);
+  }
+  /** Watches without sending. The key is in every entry that the transaction made. */
+  async outcome(key, options) {
+    encode(TransactionKey, key);
+    return this.#answer(key, { path: `/v1/transactions/${key.origin}/${key.id}/${key.bodyHash}` }, options);
+  }
+  /**
+   * Has the gateway sign and pay a transfer, once for this key, through whichever of its member's gateways it is sent.
+   * The receipt proves the payment. That the gateway makes no other rests on the gateway, which has the payer's key.
+   */
+  async transfer(key, order, options) {
+    wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
+    for (const number of [order.from, order.to, order.amount]) encode(i64, number);
+    const answer = await this.#keyed(options, async (signal) => {
+      const { scale: scale2, keys } = await this.#payer(order.from, { ...options, signal });
+      const amount = formatAmount(order.amount, scale2);
+      const { from, to, reference } = order;
+      return {
+        about: `payment key ${key}`,
+        path: "/v1/transfers?voucher=true",
+        headers: { "Idempotency-Key": JSON.stringify(key) },
+        body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
+        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } })
+      };
+    });
+    if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
+    return answer;
+  }
+  /**
+   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
+   * A used key is `unknown` too, with no such status, until the client knows its `member`.
+   */
+  keyOutcome(key, options) {
+    return this.#keyed(options, async () => ({
+      about: `payment key ${key}`,
+      // In a path, the keys "." and ".." would name a folder, however they were encoded.
+      path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
+      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member })
+    }));
+  }
+  /** The value is undefined if it is proven that there is no such account. */
+  async account(number, options) {
+    const asked = BigInt(number);
+    return this.#record({ type: "account", number: asked }, `account ${asked}`, `/v1/accounts/${asked}`, options);
+  }
+  asset(id, options) {
+    return this.#record({ type: "asset", id }, `asset ${id}`, `/v1/assets/${id}`, options);
+  }
+  hold(id, options) {
+    return this.#record({ type: "hold", id }, `hold ${id}`, `/v1/holds/${id}`, options);
+  }
+  /** Which transaction has used a draft's ticket. It is forgotten after the deadline, so ask `draftOutcome` instead. */
+  ticket(name, options) {
+    return this.#record({ type: "ticket", name }, `ticket ${name}`, `/v1/tickets/${name}`, options);
+  }
+  /** How long a member's feed is, how many accounts and holds it has, and its highest account (see `nextAccount`). */
+  async book(member, options) {
+    const read = await this.#record({ type: "book", member }, `member ${member}`, `/v1/members/${member}`, options);
+    return { ...read, value: read.value ?? emptyBook(member) };
+  }
+  /** Up to 1,024 of a member's entries. The cursor is the number of entries that came before: 0 at first. */
+  feed(member, cursor, options) {
+    const believe = byProof((proof) => verifyFeedPage(this.genesis, member, cursor, proof));
+    return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
+  }
+  /**
+   * A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`.
+   * It throws a RangeError if a handover rules out an entry before its cursor, since another then takes that number.
+   */
+  follow(member, cursor, options) {
+    let last;
+    let readIn = this.genesis.epoch;
+    const pageAt = async (next) => {
+      const { epoch } = this.genesis;
+      const { value: page } = await this.feed(member, next, options);
+      if (last && readIn !== this.genesis.epoch) {
+        const [again] = (await this.feed(member, last.sequence, options)).value.entries;
+        if (!again || entryHash(again) !== entryHash(last))
+          throw new RangeError(
+            `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`
+          );
+      }
+      readIn = epoch;
+      last = page.entries.at(-1) ?? last;
+      return { ...page, entries: page.entries.filter(({ sequence }) => sequence >= cursor) };
+    };
+    return entriesOf(pageAt, cursor > 0 ? cursor - 1 : cursor, options?.signal);
+  }
+  /** An asset's entries at all members, from about 8,000 of the ledger's. The cursor is '0' at first, or any height. */
+  async assetFeed(asset, cursor, options) {
+    encode(AssetId, asset);
+    placeOf(cursor);
+    const believe = byProof((proof) => verifyAssetFeedPage(this.genesis, asset, cursor, proof));
+    const path = `/v1/assets/${asset}/entries?proofs=true&cursor=${cursor}`;
+    return this.#read(`the feed of ${asset}`, path, unlessProblem(believe), options, MAX_ASSET_PAGE_BYTES);
+  }
+  /**
+   * An asset's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `nextCursor`.
+   * It throws a RangeError if a handover rules out a block that it has passed, since another then takes that height.
+   */
+  followAsset(asset, cursor, options) {
+    let passed = { epoch: this.genesis.epoch.number, height: 0 };
+    const pageAt = async (next) => {
+      const { value: page, height } = await this.assetFeed(asset, next, options);
+      const epoch = this.genesis.epoch.number;
+      const kept = passed.epoch < epoch ? this.genesis.epochAt(passed.epoch + 1).opening.height : passed.height;
+      if (kept < passed.height) throw new RangeError(`a handover has ruled out the blocks after height ${kept}`);
+      const place = placeOf(page.nextCursor);
+      passed = { epoch, height: Math.min(height, place.index > 0 ? place.height : place.height - 1) };
+      return page;
+    };
+    return entriesOf(pageAt, cursor, options?.signal);
+  }
+  /** A page of a member's accounts, an asset's holders or an account's holds, proven complete. */
+  async list(selection, page = {}, options) {
+    const floor = await this.#floor.height();
+    const believe = byProof((proof) => {
+      const read = verifyListPage(this.genesis, selection, page.cursor, proof);
+      requireAtFloor(read.value.floorHeight, floor);
+      return read;
+    });
+    return this.#read(`a list of ${selection.type}`, pathOfList(selection, page), unlessProblem(believe), options);
+  }
+  /**
+   * Every entry of a period, with its opening and closing balance. A period that has not ended is cut at the seal's time.
+   * The value is undefined if it is proven that there is no such account.
+   */
+  async statement(number, period = {}, options) {
+    const asked = BigInt(number);
+    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: "false" });
+    if (period.toMillis !== void 0) query.set("to", instant(period.toMillis));
+    if (period.limit !== void 0) query.set("limit", `${period.limit}`);
+    const believe = (reply) => statementIn(this.genesis, asked, period, reply);
+    return this.#read(
+      `account ${asked}'s statement`,
+      `/v1/accounts/${asked}/statement?${query}`,
+      believe,
+      options,
+      period.limit === void 0 ? MAX_STATEMENT_BYTES : MAX_STATEMENT_PAGE_BYTES
+    );
+  }
+  /**
+   * A payee's receipt for the transaction that made an entry of a feed or a statement, with all its entries in that account.
+   * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
+   */
+  async receipt(entry, options) {
+    const believeAt = (floor) => async (reply, deadline) => {
+      const hex2 = reply.proof?.payment;
+      if (typeof hex2 !== "string") return void 0;
+      const proof = fromHex(hex2);
+      const value = checkPayment(this.genesis, proof);
+      const isAsked = ({ account, sequence }) => account === entry.account && sequence === entry.sequence;
+      holds(value.entries.some(isAsked), "wrong-subject", "the receipt is of another entry");
+      requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
+      requireAtFloor(value.height, floor);
+      const times = [...sealsOfPayment(proof).map((seal) => seal.attestation), ...value.entries];
+      await this.#orderersTime.require(Math.max(...times.map(({ timeMillis }) => timeMillis)), deadline);
+      return { value, proof };
+    };
+    const about = `entry ${entry.sequence} of account ${entry.account}`;
+    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false`;
+    const read = await this.#askAtFloor({ about, path }, believeAt, options);
+    await this.#floor.raiseToProven(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
+    return read;
+  }
+  /**
+   * The operation that pays back the payment which made an entry of the payee's: so many minor units of it, or else all.
+   * Sign it with the payee's keys, and submit it as any other.
+   */
+  async returnOf(entry, amount, options) {
+    const { proof } = await this.feed(entry.member, entry.sequence, options);
+    return returnOfFirst(this.genesis, decode(FeedProof, proof), entry.account, amount);
+  }
+  #ask(question, deadline) {
+    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
+  }
+  /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
+  #askAtFloor(request, believeAt, options) {
+    return within(options, async (deadline) => {
+      if (this.#mayLackHandover) {
+        this.#mayLackHandover = false;
+        await fetchHandovers(this.#link, this.genesis, deadline).catch((error) => {
+          if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
+        });
+      }
+      const floor = await this.#floor.height();
+      const path = `${request.path}${request.path.includes("?") ? "&" : "?"}floor=${floor}`;
+      try {
+        return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
+      } finally {
+        this.#mayLackHandover ||= deadline.aborted && floor > 0;
+      }
+    });
+  }
+  #askOutcome(question, signal) {
+    const believe = async (reply) => {
+      const { epoch, timing } = this.genesis;
+      const answer = await question.believe(reply, signal);
+      if (answer?.status === "expired" && epoch.number > 0) {
+        const { timeMillis } = await this.book(0, { signal });
+        requirePresent(this.genesis.epoch !== epoch);
+        if (timeMillis <= windowOf(answer.key.id, timing).closesMillis)
+          throw new NoAnswerError("the id's window is still open");
+      }
+      if (answer?.status === "expired") {
+        await this.#orderersTime.require(windowOf(answer.key.id, timing).closesMillis, signal);
+      } else if (answer && "receipt" in answer) {
+        const { opensMillis } = windowOf(answer.key.id, timing);
+        await this.#orderersTime.require(Math.max(opensMillis, answer.receipt.seal.attestation.timeMillis), signal);
+      }
+      const isOld = answer && "receipt" in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
+      if (answer && "member" in answer && (isOld || !("receipt" in answer))) {
+        await this.#orderersTime.requireRecent(signal);
+        requirePresent(this.genesis.epoch !== epoch);
+      }
+      return isOld ? { ...answer, historic: true } : answer;
+    };
+    return this.#ask({ ...question, believe }, signal);
+  }
+  async #keyed(options, question) {
+    try {
+      const answer = await within(options, async (deadline) => this.#askOutcome(await question(deadline), deadline));
+      if ("height" in answer) await this.#floor.raiseToProven(answer.height);
+      return answer;
+    } catch (cause) {
+      return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
+    }
+  }
+  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
+  async #payer(number, options) {
+    const known = this.#payers.get(number);
+    const readIn = this.genesis.epoch;
+    if (known?.readIn === readIn && this.#member !== void 0) return known;
+    const { value: account } = await this.account(number, options);
+    wellFormed(account !== void 0, `there is no account ${number}`);
+    const kept = this.#scales.get(account.asset);
+    const scale2 = kept?.readIn === readIn ? kept.scale : (await this.asset(account.asset, options)).value?.goods.scale;
+    wellFormed(scale2 !== void 0, `there is no asset ${account.asset}`);
+    if (this.#payers.size >= MAX_PAYERS_KEPT) {
+      this.#payers.clear();
+      this.#scales.clear();
+    }
+    const payer = { scale: scale2, keys: account.keys, readIn };
+    this.#payers.set(number, payer);
+    this.#scales.set(account.asset, payer);
+    return payer;
+  }
+  async #record(key, about, path, options) {
+    encode(RecordKey, key);
+    return this.#read(
+      about,
+      path,
+      byProof((proof) => verifyRecord(this.genesis, key, proof)),
+      options
+    );
+  }
+  async #read(about, path, verify, options, maxBytes) {
+    const believeAt = (floor) => async (reply, deadline) => {
+      const read2 = verify(reply);
+      if (read2 === void 0) return void 0;
+      requirePresent(read2.historic);
+      requireAtFloor(read2.height, floor);
+      if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
+      await this.#orderersTime.require(read2.timeMillis, deadline);
+      return read2;
+    };
+    const read = await this.#askAtFloor({ about, path, maxBytes }, believeAt, options);
+    await this.#floor.raiseToProven(read.height);
+    return read;
+  }
+  async #answer(key, request, options) {
+    const about = `transaction ${key.id}`;
+    const believe = (reply) => answerIn(this.genesis, key, reply);
+    try {
+      const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
+      if (answer.status !== "expired") await this.#floor.raiseToProven(answer.height);
+      return answer;
+    } catch (cause) {
+      return { status: "unknown", key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
+    }
+  }
+};
+function requireAtFloor(height, floor) {
+  holds(height >= floor, "stale-read", `it is from height ${height}, but height ${floor} has been seen`);
+}
+function byProof(verify) {
+  return (reply) => {
+    const proof = proofIn(reply);
+    return proof && verify(proof);
+  };
+}
+function unlessProblem(believe) {
+  return (reply) => reply.code === void 0 ? believe(reply) : void 0;
+}
+async function within(options, run) {
+  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
+  const deadline = new AbortController();
+  const end = () => deadline.abort();
+  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
+  if (signal?.aborted) end();
+  signal?.addEventListener("abort", end);
+  try {
+    return await run(deadline.signal);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", end);
+  }
+}
+
+// src/draft/settling.ts
+function draftOutcome(client, draft, options) {
+  return within(options, (signal) => lookUp(client, draft, { ...options, signal }));
+}
+async function submitDraft(client, draft, options) {
+  const first = draft.transaction(draft.keys[0]);
+  if (draft.body.ticket === void 0) return decidedBy(await client.submit(first, options));
+  const { timing } = client.genesis;
+  return sendWhileOpen(client, draft, options, async (ledgerMillis) => {
+    const due = draft.keys.findLast(
+      ({ id }) => windowOf(id, timing).closesMillis - timing.idWindowMillis <= ledgerMillis
+    );
+    return due === void 0 ? first : draft.transaction(due);
+  });
+}
+async function cancelDraft(client, draft, by, options) {
+  const { ticket } = draft.body;
+  wellFormed(ticket !== void 0, "only a draft with a deadline can be called off");
+  return sendWhileOpen(
+    client,
+    draft,
+    options,
+    (ledgerMillis) => sign(
+      client.genesis,
+      { origin: by.origin, operations: [], ticket, id: newTransactionId(ledgerMillis) },
+      ...by.signers
+    )
+  );
+}
+function sendWhileOpen(client, draft, given, dueAt) {
+  return within(given, async (signal) => {
+    const options = { ...given, signal };
+    let ledgerMillis = 0;
+    let outcome = await lookUp(client, draft, options);
+    while (outcome.status === "open") {
+      ledgerMillis = Math.max(ledgerMillis, outcome.timeMillis);
+      if (ledgerMillis > draft.closesMillis) return search(client, draft, options);
+      const answer = await client.submit(await dueAt(ledgerMillis), options);
+      if ("cause" in answer || hasUsedTicket(answer) && isOf(draft, answer.key)) return decidedBy(answer);
+      outcome = await lookUp(client, draft, options);
+      if (answer.status === "refused" && outcome.status === "open") return { ...outcome, obstacle: answer.outcome };
+      ledgerMillis = windowOf(answer.key.id, client.genesis.timing).closesMillis + 1;
+    }
+    return outcome;
+  });
+}
+async function lookUp(client, draft, options) {
+  const { ticket } = draft.body;
+  if (ticket === void 0) return decidedBy(await client.outcome(draft.keys[0], options));
+  try {
+    const { value: use, height, timeMillis } = await client.ticket(nameOfTicket(ticket), options);
+    if (use === void 0) {
+      return timeMillis <= draft.closesMillis ? { status: "open", height, timeMillis } : await search(client, draft, options);
+    }
+    return isOf(draft, use.user) ? decidedBy(await client.outcome(use.user, options)) : { status: "cancelled", by: use.user };
+  } catch (cause) {
+    return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
+  }
+}
+async function search(client, draft, options) {
+  const own = () => ({ ...options, signal: AbortSignal.any(options.signal ? [options.signal] : []) });
+  const answers = await Promise.all(draft.keys.map((key) => client.outcome(key, own())));
+  const deciding = answers.find(hasUsedTicket) ?? answers.find((answer) => "cause" in answer);
+  return deciding === void 0 ? { status: "expired" } : decidedBy(deciding);
+}
+function isOf(draft, key) {
+  return draft.keys.some((own) => isSameKey(own, key));
+}
+function hasUsedTicket(answer) {
+  return answer.status === "settled" || answer.status === "refused" && usesTicket(answer.outcome);
+}
+function decidedBy(answer) {
+  return answer.status === "invalid" ? { status: "unknown", cause: answer.cause } : answer;
+}
+
+// src/files/file-kind.ts
+var FORMAT3 = /^granary-(receipt|payment|statement|draft|evidence)-\d+$/;
+function fileKindOf(text2) {
+  if (isStatementCsv(text2)) return "statement";
+  let fields3;
+  try {
+    fields3 = JSON.parse(text2);
+  } catch {
+    return "other";
+  }
+  if (typeof fields3?.format === "string") return FORMAT3.exec(fields3.format)?.[1] ?? "other";
+  return fields3?.protocol_version === void 0 ? "other" : "genesis";
+}
+function isStatementCsv(text2) {
+  return /^\uFEFF?row,/.test(text2);
+}
+
 // src/files/operation-fields.ts
 function operationFields(operation) {
   switch (operation.type) {
     case "define-asset": {
-      const { goods, ...rest2 } = operation;
-      return { ...rest2, ...goodsFields(goods) };
+      const { goods, restricted, ...rest2 } = operation;
+      return { ...rest2, ...goodsFields(goods), ...restricted && { restricted } };
     }
     case "open-account":
     case "rekey":
@@ -4362,12 +5818,20 @@ function operationFields(operation) {
       const { expiresMillis, ...rest2 } = operation;
       return expiresMillis === 0n ? rest2 : { ...rest2, expires: instant(expiresMillis) };
     }
+    case "return": {
+      const { evidence: _, ...rest2 } = operation;
+      return rest2;
+    }
     case "transfer":
     case "issue":
     case "redeem":
     case "set-status":
     case "post-hold":
     case "release-hold":
+    case "set-restricted":
+    case "set-member-consent":
+    case "set-account-consent":
+    case "set-issuer-freeze":
       return operation;
   }
 }
@@ -4421,6 +5885,10 @@ function cautionOn(outcome, origin) {
   switch (outcome) {
     case "settled":
       return {};
+    case "ticket-used":
+    case "bad-ticket":
+    case "tickets-full":
+      return { caution: "This is not the outcome of the draft. Another of its bodies may have gone through." };
     case "conflict":
       return notOfTheId("Another body had used the id");
     case "key-taken":
@@ -4595,721 +6063,9 @@ function entryFields(entry, scale2) {
     id: entry.transaction.id,
     body_hash: entry.transaction.bodyHash,
     step: BigInt(entry.step),
-    reference: entry.reference
+    reference: entry.reference,
+    ...linkOf(entry)
   };
-}
-
-// src/proof/offline.ts
-function verifyAccount(genesis, number, proof) {
-  return verifyRecord(genesis, { type: "account", number: BigInt(number) }, proof);
-}
-function verifyRecord(genesis, key, proof) {
-  const bytes2 = bytesOf2(proof);
-  const decoded = decode(RecordProof, bytes2);
-  return reading(genesis, checkRecord(genesis, key, decoded), decoded.seal, bytes2);
-}
-function verifyFeedPage(genesis, member, cursor, proof) {
-  const bytes2 = bytesOf2(proof);
-  const decoded = decode(FeedProof, bytes2);
-  return reading(genesis, checkFeed(genesis, member, cursor, decoded), decoded.book.seal, bytes2);
-}
-function verifyStatement(genesis, proof) {
-  const bytes2 = bytesOf2(proof);
-  const decoded = decode(StatementProof, bytes2);
-  return reading(genesis, checkStatement(genesis, decoded), decoded.account.seal, bytes2, sealsOf(decoded));
-}
-function reading(genesis, value, seal, proof, all = [seal]) {
-  return {
-    value,
-    height: seal.attestation.height,
-    timeMillis: seal.attestation.timeMillis,
-    seal,
-    proof,
-    ...isHistoric(genesis, all) && { historic: true }
-  };
-}
-function bytesOf2(proof) {
-  return typeof proof === "string" ? fromBase64(proof) : proof;
-}
-
-// src/gateway/transport.ts
-var MAX_IDLE_CONNECTIONS = 2048;
-var IDLE_MILLIS = 2e4;
-function usualTransport(gateway) {
-  const http = gateway.protocol === "https:" ? nodeHttps : nodeHttp;
-  if (http === void 0) return overFetch(fetch);
-  const agent = new http.Agent({ keepAlive: true, maxFreeSockets: MAX_IDLE_CONNECTIONS, timeout: IDLE_MILLIS });
-  return ({ url, method, headers, body, maxBytes, signal }) => new Promise((resolve, reject) => {
-    const request = http.request(url, { method, headers, agent }, (response) => {
-      const text2 = new BoundedText(maxBytes);
-      response.on("data", (chunk) => text2.add(chunk) || fail(tooLong()));
-      response.on("end", () => resolve({ status: response.statusCode ?? 0, text: text2.whole() }));
-      response.on("error", reject);
-    });
-    const fail = (error) => {
-      reject(error);
-      request.destroy();
-    };
-    request.on("error", reject);
-    const abort = () => fail(new Error("the time is up"));
-    signal.addEventListener("abort", abort);
-    request.on("close", () => signal.removeEventListener("abort", abort));
-    request.on("upgrade", (_, socket) => {
-      socket.destroy();
-      reject(new Error("the reply is not HTTP"));
-    });
-    request.end(body);
-  });
-}
-function overFetch(send) {
-  return async ({ url, maxBytes, ...request }) => {
-    const response = await send(url, { ...request, cache: "no-store", redirect: "error" });
-    const text2 = new BoundedText(maxBytes);
-    const write = (chunk) => {
-      if (!text2.add(chunk)) throw tooLong();
-    };
-    await response.body?.pipeTo(new WritableStream({ write }));
-    return { status: response.status, text: text2.whole() };
-  };
-}
-var UTF_8 = new TextDecoder();
-var BoundedText = class {
-  constructor(maxBytes) {
-    this.maxBytes = maxBytes;
-  }
-  maxBytes;
-  #chunks = [];
-  #length = 0;
-  add(chunk) {
-    this.#length += chunk.length;
-    return this.#length <= this.maxBytes && this.#chunks.push(chunk) > 0;
-  }
-  whole() {
-    return UTF_8.decode(joined(this.#chunks));
-  }
-};
-function tooLong() {
-  return new Error("the reply is too long");
-}
-
-// src/gateway/link.ts
-var MAX_REPLY_BYTES = 16 * 2 ** 20;
-var FIRST_PAUSE_MILLIS = 50;
-var LONGEST_PAUSE_MILLIS = 2e3;
-var UNPROVABLE = { status: 200, code: "unprovable" };
-var Link = class {
-  #base;
-  #transport;
-  #authorization;
-  constructor(gateway, send, token) {
-    this.#authorization = token === void 0 ? {} : { Authorization: `Bearer ${token.trim()}` };
-    this.#transport = send ? overFetch(send) : usualTransport(new URL(gateway));
-    this.#base = new URL(gateway).href.replace(/\/$/, "");
-  }
-  /** Sends the very same request until it has a proven answer. Throws GatewayLiedError or NoAnswerError. */
-  async ask(question, deadline) {
-    let last;
-    for (let pauseMillis = FIRST_PAUSE_MILLIS; !deadline.aborted; pauseMillis *= 2) {
-      try {
-        return await this.#askOnce(question, deadline);
-      } catch (error) {
-        if (isVerdict(error)) throw new GatewayLiedError(question.about, error);
-        if (!(error instanceof NoAnswerError)) throw error;
-        if (!deadline.aborted || error.problem !== void 0) last = error;
-        if (!isWorthRetrying(error.problem)) break;
-      }
-      await pause(Math.min(pauseMillis, LONGEST_PAUSE_MILLIS), deadline);
-    }
-    throw new NoAnswerError(
-      `the gateway proved nothing about ${question.about}: ${last?.message ?? "it did not reply"}`,
-      last?.problem
-    );
-  }
-  async #askOnce(question, deadline) {
-    const { status, reply } = await this.exchange(question, deadline);
-    const answer = await question.believe(reply, deadline);
-    if (answer !== void 0) return answer;
-    const problem = { status, code: textOf(reply.code), detail: textOf(reply.detail) };
-    throw new NoAnswerError(
-      `it replied ${status}${problem.detail ? `, ${JSON.stringify(problem.detail)}` : ""}`,
-      problem
-    );
-  }
-  /** Sends a request once, and believes nothing. */
-  async exchange({ path, body, headers: own, maxBytes = MAX_REPLY_BYTES }, signal) {
-    const headers = { ...own, ...this.#authorization };
-    const request = body === void 0 ? { method: "GET", headers } : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } };
-    try {
-      const { status, text: text2 } = await this.#transport({ ...request, url: this.#base + path, maxBytes, signal });
-      return { status, reply: fieldsOf(text2) };
-    } catch (error) {
-      const { message, cause } = error;
-      throw new NoAnswerError(cause instanceof Error ? `${message} (${cause.message})` : message);
-    }
-  }
-};
-function proofIn(reply, name = "proof") {
-  const field = reply[name];
-  if (field === void 0 || field === null) return void 0;
-  wellFormed(typeof field === "string", `"${name}" is not text`);
-  return fromBase64(field);
-}
-function unprovable(reason) {
-  return new NoAnswerError(reason, UNPROVABLE);
-}
-function isWorthRetrying(problem) {
-  if (problem === UNPROVABLE) return false;
-  return problem === void 0 || problem.status < 400 || problem.status >= 500 || [408, 429].includes(problem.status);
-}
-function fieldsOf(text2) {
-  try {
-    const parsed = JSON.parse(text2);
-    return isObject(parsed) ? parsed : {};
-  } catch {
-    return {};
-  }
-}
-function textOf(value) {
-  return typeof value === "string" ? value.slice(0, 500) : void 0;
-}
-function pause(millis, deadline) {
-  return new Promise((resolve) => {
-    const end = () => {
-      clearTimeout(timer);
-      deadline?.removeEventListener("abort", end);
-      resolve();
-    };
-    const timer = setTimeout(end, deadline?.aborted ? 0 : millis);
-    deadline?.addEventListener("abort", end);
-  });
-}
-
-// src/gateway/answer.ts
-function answerIn(genesis, key, reply) {
-  const result = reply.result ?? reply;
-  const absence = proofIn(result, "absence");
-  if (absence !== void 0) {
-    const executors = decode(Signatures, absence);
-    requirePresent(epochOfExpiry(genesis, key, executors) < genesis.epoch.number);
-    return { status: "expired", key, executors };
-  }
-  const proof = proofIn(result);
-  if (proof === void 0) return void 0;
-  const displacement = proofIn(result, "displacement");
-  const receipt = {
-    ...decode(Receipt, proof),
-    ...displacement && { displacement: decode(Signatures, displacement) }
-  };
-  const outcome = checkReceipt(genesis, key, receipt);
-  requirePresent(isHistoric(genesis, [receipt.seal]));
-  const saved = { key, height: receipt.block.record.height, position: receipt.proven.position, receipt };
-  return outcome === "settled" ? { status: outcome, ...saved } : { status: "refused", outcome, ...saved };
-}
-function requirePresent(historic = false) {
-  if (historic) throw new NoAnswerError("its proof is of an epoch that has ended");
-}
-function epochOfExpiry(genesis, key, executors) {
-  for (let number = genesis.epoch.number; ; number--) {
-    try {
-      checkExpiry(genesis, key, executors, genesis.epochAt(number));
-      return number;
-    } catch (error) {
-      if (number === 0 || !(error instanceof ProofError)) throw error;
-    }
-  }
-}
-
-// src/gateway/floor.ts
-function bindingPart(height, epoch, ends) {
-  return epoch === void 0 ? height : Math.min(height, ends[epoch] ?? height);
-}
-var Floor = class {
-  constructor(genesis, store) {
-    this.genesis = genesis;
-    this.store = store;
-  }
-  genesis;
-  store;
-  #byEpoch = /* @__PURE__ */ new Map();
-  #loaded = { height: 0, inEpoch: 0 };
-  async height() {
-    const inEpoch = this.genesis.epoch.number;
-    const ends = Array.from({ length: inEpoch }, (_, ended) => this.genesis.epochAt(ended + 1).opening.height);
-    if (this.#loaded.inEpoch !== inEpoch) this.#loaded = { height: 0, inEpoch };
-    const loaded = this.#loaded;
-    const stored = checkedHeight(await this.store?.load(ends) ?? 0);
-    loaded.height = Math.max(loaded.height, stored);
-    return Math.max(
-      loaded.height,
-      ...[...this.#byEpoch].map(([epoch, { height }]) => bindingPart(height, epoch, ends))
-    );
-  }
-  /** Notes a height that has just been proven. */
-  raiseToProven(height) {
-    return this.raise(height, this.genesis.epoch.number);
-  }
-  async raise(height, epoch) {
-    const seen = this.#byEpoch.get(epoch) ?? { height: 0, keptHeight: 0 };
-    seen.height = Math.max(seen.height, checkedHeight(height));
-    this.#byEpoch.set(epoch, seen);
-    if (height <= seen.keptHeight) return;
-    await this.store?.raise(height, epoch);
-    seen.keptHeight = Math.max(seen.keptHeight, height);
-  }
-};
-function checkedHeight(height) {
-  if (!Number.isSafeInteger(height) || height < 0) throw new RangeError(`${height} is not a height`);
-  return height;
-}
-
-// src/gateway/handovers.ts
-var MAX_BYTES3 = 64 * 2 ** 20;
-function askAcrossEpochs(link, genesis, question, deadline) {
-  const believe = async (reply) => {
-    genesis.epoch.requireKnownVersion();
-    try {
-      return await question.believe(reply, deadline);
-    } catch (error) {
-      if (!(error instanceof ProofError && (error.fault === "unknown-epoch" || hasAbsence(reply)))) throw error;
-      await fetchHandovers(link, genesis, deadline);
-      genesis.epoch.requireKnownVersion();
-      return question.believe(reply, deadline);
-    }
-  };
-  return link.ask({ ...question, believe }, deadline);
-}
-function hasAbsence(reply) {
-  return (reply.result ?? reply).absence !== void 0;
-}
-async function fetchHandovers(link, genesis, deadline) {
-  const path = `/v1/handovers?after=${Math.max(0, genesis.epoch.number - 1)}`;
-  const { status, reply } = await link.exchange({ path, maxBytes: MAX_BYTES3 }, deadline);
-  if (status >= 500 || status === 429) throw new NoAnswerError("it did not give the handovers", { status });
-  genesis.learn(reply.handovers === void 0 ? [] : textsIn(reply, "handovers"));
-}
-
-// src/gateway/voucher.ts
-var KeyVoucher = struct({ member: u16, key: text(i32), outcome: text(i32), bodyHash: hash });
-function memberVouchingIn(genesis, result, key, bodyHash) {
-  const { voucher, outcome } = result;
-  wellFormed(isObject(voucher) && typeof outcome === "string", "no member vouches that the outcome is of this key");
-  const { member, epoch, signature: signature2 } = voucher;
-  wellFormed(isCount(member) && isCount(epoch) && isSignature(signature2), "its voucher is malformed");
-  const signer = genesis.epochAt(epoch).members[member]?.clientKey;
-  holds(signer !== void 0, "unknown-signer");
-  requirePresent(signer !== genesis.members[member]?.clientKey);
-  const signed = genesis.bytesToSign("keyVoucher", KeyVoucher, { member, key, outcome, bodyHash });
-  holds(verifySignature(signer, signed, signature2), "wrong-subject", "the outcome is not of this key");
-  return member;
-}
-function isCount(value) {
-  return Number.isSafeInteger(value) && value >= 0;
-}
-function isSignature(value) {
-  return typeof value === "string" && /^[0-9a-f]{128}$/.test(value);
-}
-
-// src/gateway/keyed-transfer.ts
-function keyedAnswerIn(genesis, reply, asked) {
-  const result = reply.result ?? reply;
-  const bytes2 = proofIn(result, "transaction");
-  if (bytes2 === void 0) return answerWithoutTransaction(genesis, result, asked);
-  const transaction = Transaction.parse(bytes2);
-  const answer = answerIn(genesis, transaction.key, reply);
-  if (answer === void 0) return void 0;
-  transaction.verify(genesis);
-  const isOrdered = asked.order === void 0 || pays(transaction, asked.order);
-  holds(isOrdered, "wrong-subject", "the transaction is another payment");
-  const member = memberVouchingIn(genesis, result, asked.key, transaction.key.bodyHash);
-  const isPayers = memberNamedBy(transaction, answer, asked) === member;
-  requirePayersMember(member, asked, isPayers);
-  return { ...answer, transaction, member };
-}
-function memberNamedBy({ body }, answer, { order }) {
-  if (order === void 0 || body.origin !== order.from || answer.status === "expired") return void 0;
-  if (answer.status === "refused" && !usesId(answer.outcome)) return void 0;
-  const signed = order.keys.keys.filter((key) => body.signers.includes(key));
-  return signed.length >= order.keys.threshold ? body.claim?.member : void 0;
-}
-function answerWithoutTransaction(genesis, result, asked) {
-  if (result.results !== void 0) throw unprovable("it says that the key is a bulk's, which has no one receipt");
-  if (result.voucher === void 0) return void 0;
-  if (result.body_hash !== void 0) throw unprovable("it no longer has the key's transaction");
-  const member = memberVouchingIn(genesis, result, asked.key, ZERO_HASH);
-  requirePayersMember(member, asked, false);
-  return { status: "cancelled", member };
-}
-function requirePayersMember(member, asked, isNamedByPayer) {
-  if (asked.member !== void 0) {
-    holds(member === asked.member, "wrong-subject", `the key is member ${member}'s`);
-  } else if (!isNamedByPayer) {
-    throw unprovable(
-      'the key may have paid, but this client does not know whose keys it means. Give it the option "member"'
-    );
-  }
-}
-function pays({ body }, { from, to, amount, reference = "" }) {
-  const legs = body.operations.flatMap((leg) => leg.type === "transfer" && leg.amount === amount ? leg : []);
-  return legs.length === body.operations.length && legs.length <= 2 && legs[0]?.from === from && legs.at(-1)?.to === to && (legs.length === 1 || legs[1]?.from !== from) && body.reference === reference;
-}
-
-// src/gateway/orderers-time.ts
-var MAX_SEAL_AGE_MILLIS = 3e4;
-var Finalization = struct({ vote: Vote, orderers: Signatures });
-var OrderersTime = class {
-  constructor(link, genesis, now) {
-    this.link = link;
-    this.genesis = genesis;
-    this.now = now;
-  }
-  link;
-  genesis;
-  now;
-  #provenMillis = 0;
-  /** Requires proof that the epoch went on until that time, or until lately. Later epochs' seals have their own. */
-  async require(claimedMillis, deadline) {
-    if (this.genesis.epoch.number === 0) await this.#prove(claimedMillis, deadline);
-  }
-  /** Requires proof that the newest known epoch went on until lately, and so that its members' keys still count. */
-  requireRecent(deadline) {
-    return this.#prove(this.now(), deadline);
-  }
-  async #prove(claimedMillis, deadline) {
-    const { epoch } = this.genesis;
-    const neededMillis = Math.min(claimedMillis, this.now() - MAX_SEAL_AGE_MILLIS);
-    if (this.#provenMillis >= neededMillis) return;
-    const since = Math.ceil(Math.min(claimedMillis, neededMillis + MAX_SEAL_AGE_MILLIS / 2));
-    const { status, reply } = await this.link.exchange({ path: `/v1/tip?since=${since}&wait=5` }, deadline);
-    const [headerBytes, votes] = [proofIn(reply, "header"), proofIn(reply, "finalization")];
-    if (headerBytes === void 0 || votes === void 0) {
-      const reason = `it replied ${status} at /v1/tip, which gateways have from release 0.4.0`;
-      throw isWorthRetrying({ status }) ? new NoAnswerError(reason) : unprovable(reason);
-    }
-    const header = decode(BlockHeader, headerBytes);
-    const { vote, orderers } = decode(Finalization, votes);
-    requirePresent(this.genesis.epochAt(epochOfView(vote.view)) !== epoch || this.genesis.epoch !== epoch);
-    holds(vote.choice === "finalize" && vote.block === hashOf("blockHeader", BlockHeader, header), "not-finalized");
-    checkQuorum(epoch.ordering, epoch.bytesToSign("vote", Vote, vote), orderers);
-    this.#provenMillis = Math.max(this.#provenMillis, header.timeMillis);
-    if (this.#provenMillis < neededMillis) throw new NoAnswerError("no orderers vouch for the time of its proof");
-  }
-};
-
-// src/gateway/statement-reply.ts
-function statementIn(genesis, number, period, reply) {
-  const statement = reply.proof?.statement;
-  if (typeof statement !== "string") return absenceIn(genesis, number, reply);
-  const read = verifyStatement(genesis, fromHex(statement));
-  const toMillis = Math.min(period.toMillis ?? Number.POSITIVE_INFINITY, read.timeMillis + 1);
-  const fromMillis = Math.min(period.fromMillis ?? 0, toMillis);
-  holds(read.value.account.number === number, "wrong-subject", "the statement is of another account");
-  const isThePeriod = read.value.fromMillis === fromMillis && read.value.toMillis === toMillis;
-  holds(isThePeriod, "wrong-subject", "the statement is of another period");
-  return read;
-}
-function absenceIn(genesis, number, reply) {
-  const proof = proofIn(reply);
-  if (proof === void 0) return void 0;
-  const read = verifyAccount(genesis, number, proof);
-  holds(read.value === void 0, "wrong-subject", "the account exists, but there is no statement");
-  return { ...read, value: void 0 };
-}
-
-// src/gateway/client.ts
-var USUAL_TIMEOUT_MILLIS = 3e4;
-var MAX_STATEMENT_BYTES = 48 * 2 ** 20;
-var MAX_PAYERS_KEPT = 1e5;
-var QUIET_FEED_PAUSE_MILLIS = 100;
-var GranaryClient = class {
-  genesis;
-  #link;
-  #floor;
-  #now;
-  #orderersTime;
-  #payers = /* @__PURE__ */ new Map();
-  #member;
-  #mayLackHandover = false;
-  constructor(options) {
-    this.genesis = options.genesis;
-    this.#link = new Link(options.gateway, options.fetch, options.token);
-    this.#floor = new Floor(this.genesis, options.floor);
-    this.#now = options.now ?? Date.now;
-    this.#orderersTime = new OrderersTime(this.#link, this.genesis, this.#now);
-    this.#member = options.member;
-  }
-  /** The highest height that this client, or one that shares its store, has seen saved or read. */
-  floor() {
-    return this.#floor.height();
-  }
-  /** Makes later reads reflect a height that was seen elsewhere, such as in a receipt that the payer sent. */
-  raiseFloor(height) {
-    return this.#floor.raise(height);
-  }
-  /** Sends a transaction until its outcome is proven. Sending it again, at any time, is safe and gets the same. */
-  async submit(transaction, options) {
-    try {
-      transaction.verify(this.genesis);
-    } catch (cause) {
-      if (cause instanceof ProofError) return { status: "invalid", key: transaction.key, cause };
-      throw cause;
-    }
-    const body = JSON.stringify({ transaction: toBase64(transaction.bytes) });
-    return this.#answer(transaction.key, { path: "/v1/transactions", body }, options);
-  }
-  /** Watches without sending. The key is in every entry that the transaction made. */
-  async outcome(key, options) {
-    encode(TransactionKey, key);
-    return this.#answer(key, { path: `/v1/transactions/${key.origin}/${key.id}/${key.bodyHash}` }, options);
-  }
-  /**
-   * Has the gateway sign and pay a transfer, once for this key, through whichever of its member's gateways it is sent.
-   * The receipt proves the payment. That the gateway makes no other rests on the gateway, which has the payer's key.
-   */
-  async transfer(key, order, options) {
-    wellFormed(/^[ -~]{1,255}$/.test(key), "a payment key has 1 to 255 ASCII characters");
-    for (const number of [order.from, order.to, order.amount]) encode(i64, number);
-    const answer = await this.#keyed(options, async (signal) => {
-      const { scale: scale2, keys } = await this.#payer(order.from, { ...options, signal });
-      const amount = formatAmount(order.amount, scale2);
-      const { from, to, reference } = order;
-      return {
-        about: `payment key ${key}`,
-        path: "/v1/transfers?voucher=true",
-        headers: { "Idempotency-Key": JSON.stringify(key) },
-        body: printJson({ from, to, amount, ...reference ? { reference } : {} }),
-        believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member, order: { ...order, keys } })
-      };
-    });
-    if ("transaction" in answer) this.#member ??= answer.transaction.body.claim?.member;
-    return answer;
-  }
-  /**
-   * Asks what a key has paid, and never pays. For an unused key the answer is `unknown`, with a problem of status 404.
-   * A used key is `unknown` too, with no such status, until the client knows its `member`.
-   */
-  keyOutcome(key, options) {
-    return this.#keyed(options, async () => ({
-      about: `payment key ${key}`,
-      // In a path, the keys "." and ".." would name a folder, however they were encoded.
-      path: /^\.\.?$/.test(key) ? `/v1/keys?key=${key}&voucher=true` : `/v1/keys/${encodeURIComponent(key)}?voucher=true`,
-      believe: (reply) => keyedAnswerIn(this.genesis, reply, { key, member: this.#member })
-    }));
-  }
-  /** The value is undefined if it is proven that there is no such account. */
-  async account(number, options) {
-    const asked = BigInt(number);
-    return this.#record({ type: "account", number: asked }, `account ${asked}`, `/v1/accounts/${asked}`, options);
-  }
-  asset(id, options) {
-    return this.#record({ type: "asset", id }, `asset ${id}`, `/v1/assets/${id}`, options);
-  }
-  hold(id, options) {
-    return this.#record({ type: "hold", id }, `hold ${id}`, `/v1/holds/${id}`, options);
-  }
-  /** How long a member's feed is, how many accounts and holds it has, and its highest account (see `nextAccount`). */
-  async book(member, options) {
-    const read = await this.#record({ type: "book", member }, `member ${member}`, `/v1/members/${member}`, options);
-    return { ...read, value: read.value ?? emptyBook(member) };
-  }
-  /** Up to 1,024 of a member's entries. The cursor is the number of entries that came before: 0 at first. */
-  feed(member, cursor, options) {
-    const believe = byProof((proof) => verifyFeedPage(this.genesis, member, cursor, proof));
-    return this.#read(`member ${member}'s feed`, `/v1/members/${member}/entries?cursor=${cursor}`, believe, options);
-  }
-  /**
-   * A member's entries as they come, through any outage, until the signal aborts. To resume, give the last one's `sequence + 1`.
-   * It throws a RangeError if a handover rules out an entry before its cursor, since another then takes that number.
-   */
-  async *follow(member, cursor, options) {
-    let last;
-    let readIn = this.genesis.epoch;
-    for (let next = cursor > 0 ? cursor - 1 : cursor; !options?.signal?.aborted; ) {
-      try {
-        const { epoch } = this.genesis;
-        const { value: page } = await this.feed(member, next, options);
-        if (last && readIn !== this.genesis.epoch) {
-          const [again] = (await this.feed(member, last.sequence, options)).value.entries;
-          if (!again || entryHash(again) !== entryHash(last))
-            throw new RangeError(
-              `a handover has ruled out entry ${last.sequence} of this feed, and perhaps earlier ones`
-            );
-        }
-        readIn = epoch;
-        last = page.entries.at(-1) ?? last;
-        next = page.nextCursor;
-        yield* page.entries.filter(({ sequence }) => sequence >= cursor);
-        if (page.entries.length === 0) await pause(QUIET_FEED_PAUSE_MILLIS, options?.signal);
-      } catch (error) {
-        if (!(error instanceof NoAnswerError && isWorthRetrying(error.problem))) throw error;
-      }
-    }
-  }
-  /**
-   * Every entry of a period, with its opening and closing balance. A period that has not ended is cut at the seal's time.
-   * The value is undefined if it is proven that there is no such account.
-   */
-  async statement(number, period = {}, options) {
-    const asked = BigInt(number);
-    const query = new URLSearchParams({ from: instant(period.fromMillis ?? 0), handovers: "false" });
-    if (period.toMillis !== void 0) query.set("to", instant(period.toMillis));
-    const believe = (reply) => statementIn(this.genesis, asked, period, reply);
-    return this.#read(
-      `account ${asked}'s statement`,
-      `/v1/accounts/${asked}/statement?${query}`,
-      believe,
-      options,
-      MAX_STATEMENT_BYTES
-    );
-  }
-  /**
-   * A payee's receipt for the transaction that made an entry of a feed or a statement, with all its entries in that account.
-   * An expiry has none. The proof is at or above the floor, but may be of any age. To keep it, give it to `writePaymentFile`.
-   */
-  async receipt(entry, options) {
-    const believeAt = (floor) => async (reply, deadline) => {
-      const hex2 = reply.proof?.payment;
-      if (typeof hex2 !== "string") return void 0;
-      const proof = fromHex(hex2);
-      const value = checkPayment(this.genesis, proof);
-      const isAsked = ({ account, sequence }) => account === entry.account && sequence === entry.sequence;
-      holds(value.entries.some(isAsked), "wrong-subject", "the receipt is of another entry");
-      requirePresent(isHistoric(this.genesis, sealsOfPayment(proof)));
-      requireAtFloor(value.height, floor);
-      const times = [...sealsOfPayment(proof).map((seal) => seal.attestation), ...value.entries];
-      await this.#orderersTime.require(Math.max(...times.map(({ timeMillis }) => timeMillis)), deadline);
-      return { value, proof };
-    };
-    const about = `entry ${entry.sequence} of account ${entry.account}`;
-    const path = `/v1/accounts/${entry.account}/receipts/${entry.sequence}?handovers=false`;
-    const read = await this.#askAtFloor({ about, path }, believeAt, options);
-    await this.#floor.raiseToProven(Math.max(read.value.height, ...read.value.entries.map(({ height }) => height)));
-    return read;
-  }
-  #ask(question, deadline) {
-    return askAcrossEpochs(this.#link, this.genesis, question, deadline);
-  }
-  /** A floor that a handover has ruled out gets no proof, so after a read times out the next one asks for the handovers. */
-  #askAtFloor(request, believeAt, options) {
-    return within(options, async (deadline) => {
-      if (this.#mayLackHandover) {
-        this.#mayLackHandover = false;
-        await fetchHandovers(this.#link, this.genesis, deadline).catch((error) => {
-          if (!(error instanceof NoAnswerError || isVerdict(error))) throw error;
-        });
-      }
-      const floor = await this.#floor.height();
-      const path = `${request.path}${request.path.includes("?") ? "&" : "?"}floor=${floor}`;
-      try {
-        return await this.#ask({ ...request, path, believe: believeAt(floor) }, deadline);
-      } finally {
-        this.#mayLackHandover ||= deadline.aborted && floor > 0;
-      }
-    });
-  }
-  #askOutcome(question, signal) {
-    const believe = async (reply) => {
-      const { epoch, timing } = this.genesis;
-      const answer = await question.believe(reply, signal);
-      if (answer?.status === "expired" && epoch.number > 0) {
-        const { timeMillis } = await this.book(0, { signal });
-        requirePresent(this.genesis.epoch !== epoch);
-        if (timeMillis <= windowOf(answer.key.id, timing).closesMillis)
-          throw new NoAnswerError("the id's window is still open");
-      }
-      if (answer?.status === "expired") {
-        await this.#orderersTime.require(windowOf(answer.key.id, timing).closesMillis, signal);
-      } else if (answer && "receipt" in answer) {
-        const { opensMillis } = windowOf(answer.key.id, timing);
-        await this.#orderersTime.require(Math.max(opensMillis, answer.receipt.seal.attestation.timeMillis), signal);
-      }
-      const isOld = answer && "receipt" in answer && answer.receipt.seal.attestation.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS;
-      if (answer && "member" in answer && (isOld || !("receipt" in answer))) {
-        await this.#orderersTime.requireRecent(signal);
-        requirePresent(this.genesis.epoch !== epoch);
-      }
-      return isOld ? { ...answer, historic: true } : answer;
-    };
-    return this.#ask({ ...question, believe }, signal);
-  }
-  async #keyed(options, question) {
-    try {
-      const answer = await within(options, async (deadline) => this.#askOutcome(await question(deadline), deadline));
-      if ("height" in answer) await this.#floor.raiseToProven(answer.height);
-      return answer;
-    } catch (cause) {
-      return { status: "unknown", cause: cause instanceof Error ? cause : new Error(String(cause)) };
-    }
-  }
-  /** Within an epoch a payer's scale never changes. Its keys do, but they matter only until the member is known. */
-  async #payer(number, options) {
-    const known = this.#payers.get(number);
-    const readIn = this.genesis.epoch;
-    if (known?.readIn === readIn && this.#member !== void 0) return known;
-    const { value: account } = await this.account(number, options);
-    const asset = account && (await this.asset(account.asset, options)).value;
-    wellFormed(account !== void 0 && asset !== void 0, `there is no account ${number}`);
-    if (this.#payers.size >= MAX_PAYERS_KEPT) this.#payers.clear();
-    const payer = { scale: asset.goods.scale, keys: account.keys, readIn };
-    this.#payers.set(number, payer);
-    return payer;
-  }
-  async #record(key, about, path, options) {
-    encode(RecordKey, key);
-    return this.#read(
-      about,
-      path,
-      byProof((proof) => verifyRecord(this.genesis, key, proof)),
-      options
-    );
-  }
-  async #read(about, path, verify, options, maxBytes) {
-    const believeAt = (floor) => async (reply, deadline) => {
-      const read2 = verify(reply);
-      if (read2 === void 0) return void 0;
-      requirePresent(read2.historic);
-      requireAtFloor(read2.height, floor);
-      if (read2.timeMillis < this.#now() - MAX_SEAL_AGE_MILLIS) throw new NoAnswerError("its proof is over 30 s old");
-      await this.#orderersTime.require(read2.timeMillis, deadline);
-      return read2;
-    };
-    const read = await this.#askAtFloor({ about, path, maxBytes }, believeAt, options);
-    await this.#floor.raiseToProven(read.height);
-    return read;
-  }
-  async #answer(key, request, options) {
-    const about = `transaction ${key.id}`;
-    const believe = (reply) => answerIn(this.genesis, key, reply);
-    try {
-      const answer = await within(options, (deadline) => this.#askOutcome({ ...request, about, believe }, deadline));
-      if (answer.status !== "expired") await this.#floor.raiseToProven(answer.height);
-      return answer;
-    } catch (cause) {
-      return { status: "unknown", key, cause: cause instanceof Error ? cause : new Error(String(cause)) };
-    }
-  }
-};
-function requireAtFloor(height, floor) {
-  holds(height >= floor, "stale-read", `it is from height ${height}, but height ${floor} has been seen`);
-}
-function byProof(verify) {
-  return (reply) => {
-    const proof = proofIn(reply);
-    return proof && verify(proof);
-  };
-}
-async function within(options, run) {
-  const { timeoutMillis = USUAL_TIMEOUT_MILLIS, signal } = options ?? {};
-  const deadline = new AbortController();
-  const end = () => deadline.abort();
-  const timer = setTimeout(end, Math.min(timeoutMillis, 2 ** 31 - 1));
-  if (signal?.aborted) end();
-  signal?.addEventListener("abort", end);
-  try {
-    return await run(deadline.signal);
-  } finally {
-    clearTimeout(timer);
-    signal?.removeEventListener("abort", end);
-  }
 }
 
 // src/ledger/numbering.ts
@@ -5355,7 +6111,8 @@ var STATEMENT_KINDS = {
   charter: 12,
   openingEcho: 15,
   adoption: 19,
-  keyVoucher: 20
+  keyVoucher: 20,
+  list: 25
 };
 var NEWEST_PROTOCOL_VERSION = 2;
 var NO_KEY = ZERO_HASH;
@@ -5486,7 +6243,7 @@ var VERSION = 2;
 var OWN_LANE = -1;
 var STANDARD_VOLUME_BLOCKS = 8192;
 var MAX_RECORDS = 1e9;
-var DAY_MILLIS = 864e5;
+var DAY_MILLIS2 = 864e5;
 var Timing = struct({
   idWindowMillis: count,
   idSkewMillis: count,
@@ -5663,7 +6420,7 @@ function checkFounding(founding) {
   wellFormed(founding.version === VERSION, "it is for another version of the protocol");
   wellFormed(founding.createdMillis >= 0, "the creation time cannot be negative");
   wellFormed(founding.accounts > 0, "there must be at least one account");
-  wellFormed(within2(timing.idWindowMillis, 1, DAY_MILLIS), "the id window must be between 1 ms and a day");
+  wellFormed(within2(timing.idWindowMillis, 1, DAY_MILLIS2), "the id window must be between 1 ms and a day");
   wellFormed(within2(timing.idSkewMillis, 0, timing.idWindowMillis), "the id skew must be between 0 and the window");
   wellFormed(within2(timing.batchLifetimeMillis, 1, 3e4), "the batch lifetime must be between 1 ms and 30 s");
   wellFormed(within2(timing.tickMillis, 20, 500), "the tick must be between 20 and 500 ms");
@@ -5727,11 +6484,14 @@ export {
   ProofError,
   ReleaseTooOldError,
   Transaction,
+  cancelDraft,
+  draftOutcome,
   fileKindOf,
   formatAmount,
   fromBase64,
   fromHex,
   holdId,
+  linkOf,
   newBody,
   newTransactionId,
   nextAccount,
@@ -5742,10 +6502,13 @@ export {
   sign,
   signAll,
   signerFromSeed,
+  submitDraft,
   toBase64,
   toHex,
   verifyAccount,
+  verifyAssetFeedPage,
   verifyFeedPage,
+  verifyListPage,
   verifyPaymentFile,
   verifyReceiptFile,
   verifyRecord,

@@ -8,11 +8,34 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 class IssuedTokenTest {
     private final IssuedToken token = new IssuedToken(
             "payroll", "00", TokenGrant.unlimited(Permission.SIGN), Instant.EPOCH, Optional.empty(), Optional.empty());
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "read  | \"unlimited\" | read",
+                "send  | \"unlimited\" | read,send",
+                "route | [7]           | read,send,route",
+                "sign  | [7]           | read,send,route,pay",
+                "sign  | \"unlimited\" | read,send,route,pay,open,freeze,issue,rekey"
+            })
+    void aTokenOfRelease02KeepsWhatItCouldDo(String may, String accounts, String rights) {
+        IssuedToken old = IssuedToken.read("old", JsonMapper.shared().readTree("""
+                {"name": "old", "sha256": "00", "may": "%s", "accounts": %s, "ceilings": "unlimited",
+                 "made": "2027-01-01T00:00:00Z", "expires": null, "revoked": null}""".formatted(may, accounts)));
+
+        assertThat(Permission.listed(old.grant().rights(), ",")).isEqualTo(rights);
+        assertThat(old.grant().shortName()).isEqualTo(may);
+        assertThat(IssuedToken.read("old", old.toJson())).isEqualTo(old);
+    }
 
     @Test
     void aLimitThatWasEmptiedIsDamageAndLiftsNothing() {
@@ -20,10 +43,14 @@ class IssuedTokenTest {
         noAccounts.putArray("accounts");
         ObjectNode noCeilings = token.toJson();
         noCeilings.putObject("ceilings");
+        ObjectNode noDaily = token.toJson();
+        noDaily.putObject("daily");
 
         assertThat(IssuedToken.read("payroll", token.toJson())).isEqualTo(token);
-        for (ObjectNode emptied : List.of(noAccounts, noCeilings)) {
+        for (ObjectNode emptied : List.of(noAccounts, noCeilings, noDaily)) {
             assertThatThrownBy(() -> IssuedToken.read("payroll", emptied)).isInstanceOf(MalformedException.class);
         }
+        assertThatThrownBy(() -> IssuedToken.read("payroll", token.toJson().without("daily")))
+                .hasMessageContaining("daily");
     }
 }

@@ -2,6 +2,7 @@ package granary.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import granary.backoffice.iso20022.Pain001;
 import granary.gateway.access.MemoryBudget;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,8 +43,9 @@ class RequestLimitsTest {
         }
 
         for (long bytes : List.of(
-                RequestClass.FILES.baseBytes + MemoryCosts.ofXml(RequestClass.FILES.maxBodyBytes),
-                RequestClass.FILES.baseBytes + MemoryCosts.ofPayments(10_000, 10_000),
+                RequestClass.FILES.baseBytes + MemoryCosts.ofXml(16 << 20),
+                RequestClass.FILES.baseBytes
+                        + MemoryCosts.ofPayingFile(new Pain001.Size(100_000, 1_000, 140 * 100_000, 0)),
                 RequestClass.BULK.baseBytes
                         + MemoryCosts.ofJson(RequestClass.BULK.maxBodyBytes)
                         + MemoryCosts.ofPayments(10_000, 0),

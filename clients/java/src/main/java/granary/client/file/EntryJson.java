@@ -11,7 +11,7 @@ public final class EntryJson {
 
     /** Adds the entry's fields. The position of an expiry is null, and so is the counterparty where there is none. */
     public static ObjectNode putInto(ObjectNode json, Entry entry, int scale) {
-        return json.put("time", Instant.ofEpochMilli(entry.timeMillis()).toString())
+        json.put("time", Instant.ofEpochMilli(entry.timeMillis()).toString())
                 .put("sequence", entry.sequence())
                 .put("kind", entry.kind().toString())
                 .put("counterparty", entry.counterparty() == Entry.NOBODY ? null : Long.valueOf(entry.counterparty()))
@@ -26,6 +26,13 @@ public final class EntryJson {
                 .put("body_hash", entry.transaction().bodyHash().toString())
                 .put("step", entry.step())
                 .put("reference", entry.reference());
+        return putLink(json, entry);
+    }
+
+    /** Only a return has this field, so the files of other entries are what they always were. */
+    static ObjectNode putLink(ObjectNode json, Entry entry) {
+        entry.returned().ifPresent(payment -> json.put("returns", payment.toString()));
+        return json;
     }
 
     static String amount(long minorUnits, int scale) {

@@ -2,6 +2,7 @@ package granary.client.file;
 
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Keyring;
@@ -19,11 +20,13 @@ public final class OperationFields {
         return switch (operation) {
             case Operation.Transfer(long from, long to, long amount) ->
                 type("transfer").put("from", from).put("to", to).put("amount", amount);
-            case Operation.DefineAsset(AssetId asset, Goods goods, long issuer) ->
-                type("define-asset")
+            case Operation.DefineAsset(AssetId asset, Goods goods, long issuer, boolean restricted) -> {
+                ObjectNode json = type("define-asset")
                         .put("asset", asset.toString())
                         .put("issuer", issuer)
                         .setAll(of(goods));
+                yield restricted ? json.put("restricted", true) : json;
+            }
             case Operation.Issue(AssetId asset, long to, long amount) ->
                 type("issue").put("to", to).put("amount", amount).put("asset", asset.toString());
             case Operation.Redeem(AssetId asset, long from, long amount) ->
@@ -37,10 +40,34 @@ public final class OperationFields {
                 type("set-status").put("account", account).put("status", status.toString());
             case Operation.Rekey(long account, Keyring keys) ->
                 type("rekey").put("account", account).setAll(of(keys));
+            case Operation.Return back ->
+                type("return")
+                        .put("from", back.from())
+                        .put("to", back.to())
+                        .put("amount", back.amount())
+                        .put("payment", back.payment().toString())
+                        .put("sequence", back.sequence());
             case Operation.PlaceHold terms -> ofTerms(terms);
             case Operation.PostHold(HoldId hold, long amount) ->
                 type("post-hold").put("hold", hold.toString()).put("amount", amount);
             case Operation.ReleaseHold(HoldId hold) -> type("release-hold").put("hold", hold.toString());
+            case Operation.SetRestricted(AssetId asset, boolean restricted) ->
+                type("set-restricted").put("asset", asset.toString()).put("restricted", restricted);
+            case Operation.SetMemberConsent(AssetId asset, int member, Consent consent) ->
+                type("set-member-consent")
+                        .put("asset", asset.toString())
+                        .put("member", member)
+                        .put("consent", consent.toString());
+            case Operation.SetAccountConsent(AssetId asset, long account, Consent consent) ->
+                type("set-account-consent")
+                        .put("asset", asset.toString())
+                        .put("account", account)
+                        .put("consent", consent.toString());
+            case Operation.SetIssuerFreeze(AssetId asset, long account, boolean frozen) ->
+                type("set-issuer-freeze")
+                        .put("asset", asset.toString())
+                        .put("account", account)
+                        .put("frozen", frozen);
         };
     }
 

@@ -154,7 +154,7 @@ public record PaymentFile(EntryChainPage chain, RecordProof account, RecordProof
                 .put("reference", reference());
         ArrayNode list = json.putArray("entries");
         entries()
-                .forEach(entry -> list.addObject()
+                .forEach(entry -> EntryJson.putLink(list.addObject(), entry)
                         .put("kind", entry.kind().toString())
                         .put("counterparty", entry.counterparty())
                         .put("amount", EntryJson.amount(entry.amount(), scale()))

@@ -47,6 +47,9 @@ public record ReceiptFile(Transaction transaction, OutcomeProof proof) implement
         if (outcome() == Outcome.SETTLED) {
             return Optional.empty();
         }
+        if (outcome().usesId() && !outcome().usesTicket()) {
+            return Optional.of("This is not the outcome of the draft. Another of its bodies may have gone through.");
+        }
         if (outcome().usesId()) {
             return Optional.of(
                     ("This is the outcome of the id under origin %d only. The same payment may have gone through"

@@ -1,5 +1,6 @@
 package granary.client.interbank;
 
+import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.crypto.Hash;
@@ -11,6 +12,7 @@ import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -143,6 +145,23 @@ public final class Netting {
             }
         });
         return lacking;
+    }
+
+    /** Says of each account that would have the whole netting refused what stops it. */
+    public List<String> obstacles(ProofBundle proofBundle) {
+        var found = new LinkedHashSet<String>();
+        for (Operation operation : operations) {
+            Account payer = proofBundle.account(((Transfer) operation).from());
+            Account payee = proofBundle.account(((Transfer) operation).to());
+            payer.whyCannotPay().ifPresent(why -> found.add(nameOf(payer) + " " + why));
+            payee.whyCannotBePaid(proofBundle.asset(payee.asset()))
+                    .ifPresent(why -> found.add(nameOf(payee) + " " + why));
+        }
+        return List.copyOf(found);
+    }
+
+    private static String nameOf(Account account) {
+        return "account %d of member %d".formatted(account.number(), account.member());
     }
 
     /** Each transfer clears a debtor or a creditor, so there are fewer transfers than banks. */

@@ -43,6 +43,9 @@ public final class PaymentRouter {
     /** An owner signs apart for each set of signers, and refuses after a few thousand signatures that have not run. */
     private static final int SIGNER_SETS_PER_LOT = 256;
 
+    /** An owner takes a block for each signature that it counts against a daily limit, so it is asked for several at once. */
+    private static final int SIGNATURES_AT_ONCE = 8;
+
     private final RouteTable routes;
     private final ProofBundle proofBundle;
     private final Wallet wallet;
@@ -223,8 +226,7 @@ public final class PaymentRouter {
             List<TransactionBody> bodies,
             Function<TransactionBody, List<Signer>> payersOf,
             Supplier<Duration> timeLeft) {
-        // Two routes may have the same keys, but each has a gateway and a token of its own.
-        return SharedSigning.signGroups(proofBundle.genesis(), bodies, routes::carrying, group -> {
+        Function<List<TransactionBody>, List<Signer>> signersOf = group -> {
             TransactionBody first = group.getFirst();
             var signers = new ArrayList<>(payersOf.apply(first));
             routes.carrying(first)
@@ -238,7 +240,10 @@ public final class PaymentRouter {
                 signers.add(ownersSigner(routes.carrying(first).orElseThrow(), key, group, timeLeft));
             }
             return signers;
-        });
+        };
+        int atOnce = bodies.size() == 1 || ownersOf(bodies).isEmpty() ? 1 : SIGNATURES_AT_ONCE;
+        // Two routes may have the same keys, but each has a gateway and a token of its own.
+        return SharedSigning.signGroups(proofBundle.genesis(), bodies, routes::carrying, signersOf, atOnce);
     }
 
     private void admit(Transfer payment, Route route) {

@@ -6,7 +6,6 @@ import granary.client.trade.TradeException;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Account;
-import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.Transfer;
@@ -55,7 +54,8 @@ public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteG
 
     /** Whether the body is one payment by this route, under an id of the payer's own. A claim commits only its claimant. */
     public boolean carries(TransactionBody body) {
-        return !body.isNote()
+        return !body.operations().isEmpty()
+                && body.ticket() == null
                 && body.operations().stream().allMatch(Transfer.class::isInstance)
                 && body.operations().equals(legs(paymentIn(body)))
                 && body.origin() == paymentIn(body).from();
@@ -76,12 +76,8 @@ public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteG
             throw unusable("needs one owner, but the accounts %d and %d differ in their member or their keys"
                     .formatted(in, out));
         }
-        for (Account account : List.of(paidIn, paidOut)) {
-            if (account.status() != AccountStatus.OPEN) {
-                throw unusable(
-                        "cannot be used while its account %d is %s".formatted(account.number(), account.status()));
-            }
-        }
+        requireNone(in, paidIn.whyCannotBePaid(proofBundle.asset(from)));
+        requireNone(out, paidOut.whyCannotPay());
         return paidOut;
     }
 
@@ -94,6 +90,12 @@ public record Route(long in, AssetId from, long out, AssetId to, Optional<RouteG
             throw new TradeException(
                     Reason.NO_ROUTE,
                     "account %d shares a key with the route, so it cannot pay by this request".formatted(payer));
+        }
+    }
+
+    private void requireNone(long account, Optional<String> obstacle) {
+        if (obstacle.isPresent()) {
+            throw unusable("cannot be used while its account %d %s".formatted(account, obstacle.get()));
         }
     }
 

@@ -153,7 +153,7 @@ public final class RouteGateway {
                 return answer;
             }
             String detail = SafeText.of(answer.path("detail").asString("it gave no reason"));
-            if (!answer.path("retry").asString("").equals("corrected")) {
+            if (!answer.path("retry").asString("").matches("corrected|new-key")) {
                 throw unavailable(detail);
             }
             if (detail.endsWith(RouteSigner.LACKS_KEY)) {

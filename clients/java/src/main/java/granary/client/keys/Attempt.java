@@ -133,7 +133,8 @@ public final class Attempt {
                 sinceMillis,
                 claim.keys(),
                 claim.fingerprint(),
-                claim.detail());
+                claim.detail(),
+                claim.charges());
     }
 
     /** Returns the body of a note, for {@link #signNotes}. A note always settles, so it uses its guards. */

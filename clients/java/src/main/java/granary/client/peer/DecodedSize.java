@@ -3,21 +3,27 @@ package granary.client.peer;
 import granary.protocol.chain.VoteCertificate;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.list.ListAnswer;
 import granary.protocol.message.ClientMessage.BlockResults;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
+import granary.protocol.register.DailyCounters;
 import granary.protocol.register.Hold;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RegisterLeaf;
+import granary.protocol.register.ReturnedPayment;
+import granary.protocol.register.TicketUse;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenEntry;
 import granary.protocol.state.Seal;
 import granary.protocol.statement.BlockEntries;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryProof;
+import granary.protocol.statement.EntrySpan;
 import granary.protocol.statement.FeedPage;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -62,6 +68,24 @@ public final class DecodedSize {
         return page.uses().bytes().length() + (long) Integer.BYTES * page.uses().count() + HASH_BYTES * hashes;
     }
 
+    /** The entries stay packed, and the span's seal is not counted. */
+    public static long of(EntrySpan span) {
+        return RECORD_BYTES * span.blocks().size()
+                + HASH_BYTES * span.path().siblings().size()
+                + sum(
+                        span.slices(),
+                        slice -> RECORD_BYTES + slice.entries().bytes().length() + of(slice.path()));
+    }
+
+    public static long of(ProvenLeaves proven) {
+        return sum(proven.leaves(), each -> of(each.leaf()))
+                + HASH_BYTES * proven.path().siblings().size();
+    }
+
+    public static long of(ListAnswer answer) {
+        return NAME_BYTES * answer.keys().size();
+    }
+
     public static long of(VoteCertificate certificate) {
         return RECORD_BYTES + NAME_BYTES * certificate.voters().count();
     }
@@ -78,7 +102,9 @@ public final class DecodedSize {
                 RECORD_BYTES + NAME_BYTES * account.keys().keys().size();
             case Catalogue catalogue ->
                 RECORD_BYTES + NAME_BYTES * catalogue.assets().size();
-            case Hold _, MemberBook _ -> RECORD_BYTES + NAME_BYTES;
+            case Hold _, MemberBook _, TicketUse _, ReturnedPayment _ -> RECORD_BYTES + NAME_BYTES;
+            case DailyCounters group ->
+                RECORD_BYTES + HASH_BYTES * group.counters().size();
             case KeyLogHead head ->
                 RECORD_BYTES + HASH_BYTES * head.frontier().peaks().size();
             case Asset _ -> TEXT_BYTES;

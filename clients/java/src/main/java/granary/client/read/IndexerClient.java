@@ -156,6 +156,11 @@ public final class IndexerClient {
             case ClientMessage.Feed feed -> feed.page().size();
             case ClientMessage.Chain chain -> chain.page().entries().size();
             case ClientMessage.KeyUses uses -> uses.page().uses().count();
+            case ClientMessage.Span span ->
+                span.span().slices().stream()
+                        .mapToInt(slice -> slice.entries().count())
+                        .sum();
+            case ClientMessage.Leaves leaves -> leaves.leaves().leaves().size();
             case ClientMessage.NotIndexed _ -> 0;
         };
     }

@@ -1,6 +1,7 @@
 package granary.client.read;
 
 import granary.client.answer.StatementAnswer;
+import granary.client.answer.StatementSize;
 import granary.client.peer.DecodedSize;
 import granary.client.peer.ResponseVerifier;
 import granary.protocol.crypto.Hash;
@@ -15,6 +16,7 @@ import granary.protocol.state.Entry;
 import granary.protocol.statement.AccountStatement;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryChainQuery;
+import granary.protocol.statement.EntryProof;
 import granary.protocol.verify.Fault;
 import granary.protocol.verify.Rejected;
 import granary.protocol.verify.Verdict;
@@ -63,20 +65,16 @@ public final class StatementAssembler {
             long account,
             long fromMillis,
             long toMillis,
-            int maxEntries,
+            StatementSize size,
             long timeoutMillis,
             Consumer<StatementAnswer> answer) {
-        new Fetch(account, fromMillis, toMillis, maxEntries, timeoutMillis, answer).readAccount();
+        new Fetch(account, fromMillis, toMillis, size, timeoutMillis, answer).readAccount();
     }
 
     /** The parts of a statement other than its chain of entries. */
     private record Frame(RecordProof account, RecordProof asset, EntryChainQuery end) {
-        AccountStatement around(List<EntryChainPage> newestFirst) {
-            List<Entry> entries = newestFirst.reversed().stream()
-                    .flatMap(page -> page.entries().stream())
-                    .toList();
-            var chain = new EntryChainPage(entries, newestFirst.getFirst().later());
-            return new AccountStatement(end.fromMillis(), end.toMillis(), account, asset, chain);
+        AccountStatement around(long fromMillis, EntryChainPage chain) {
+            return new AccountStatement(fromMillis, end.toMillis(), account, asset, chain);
         }
     }
 
@@ -87,21 +85,22 @@ public final class StatementAssembler {
         private final long deadlineMillis;
         private final long waitUntilMillis;
         private final Consumer<StatementAnswer> answer;
-        private final List<EntryChainPage> pages = new ArrayList<>();
-        private long roomForEntries;
+        private final StatementSize size;
+        private final List<Entry> newestFirst = new ArrayList<>();
+        private Optional<EntryProof> later = Optional.empty();
 
         Fetch(
                 long number,
                 long fromMillis,
                 long toMillis,
-                int maxEntries,
+                StatementSize size,
                 long timeoutMillis,
                 Consumer<StatementAnswer> answer) {
             this.number = number;
             this.fromMillis = fromMillis;
             this.toMillis = toMillis;
             this.answer = answer;
-            roomForEntries = maxEntries;
+            this.size = size;
             deadlineMillis = clock.steadyMillis() + timeoutMillis;
             boolean hasEnded = toMillis <= clock.wallMillis() + REREAD_MILLIS;
             waitUntilMillis =
@@ -134,7 +133,7 @@ public final class StatementAssembler {
 
         private void begin(Frame frame) {
             if (frame.end.head().equals(Hash.ZERO)) {
-                answer.accept(new StatementAnswer.Proven(frame.around(List.of(EntryChainPage.EMPTY))));
+                answer.accept(new StatementAnswer.Proven(frame.around(frame.end.fromMillis(), EntryChainPage.EMPTY)));
             } else {
                 readPage(frame, frame.end);
             }
@@ -142,19 +141,33 @@ public final class StatementAssembler {
 
         private void readPage(Frame frame, EntryChainQuery query) {
             indexers.ask(new Older(query, frame.account.seal().height()), millisLeft(), then(page -> {
-                pages.add(page);
-                roomForEntries -= page.entries().stream()
-                        .filter(entry -> entry.timeMillis() >= fromMillis)
-                        .count();
-                if (roomForEntries < 0) {
-                    answer.accept(new StatementAnswer.TooLong());
-                    return;
+                later = later.or(page::later);
+                newestFirst.addAll(page.entries().reversed());
+                long startMillis = Math.max(frame.end.fromMillis(), startOfPage());
+                int inPeriod = newestFirst.size();
+                while (inPeriod > 0 && newestFirst.get(inPeriod - 1).timeMillis() < startMillis) {
+                    inPeriod--;
                 }
-                query.after(page)
-                        .ifPresentOrElse(
-                                older -> readPage(frame, older),
-                                () -> answer.accept(new StatementAnswer.Proven(frame.around(pages))));
+                Optional<EntryChainQuery> older = query.after(page);
+                if (inPeriod > size.maxEntries()) {
+                    answer.accept(new StatementAnswer.TooLong());
+                } else if (older.isPresent() && inPeriod == newestFirst.size()) {
+                    readPage(frame, older.get());
+                } else {
+                    List<Entry> chain = newestFirst.subList(0, Math.min(inPeriod + 1, newestFirst.size()));
+                    answer.accept(new StatementAnswer.Proven(
+                            frame.around(startMillis, new EntryChainPage(chain.reversed(), later))));
+                }
             }));
+        }
+
+        /** Returns the earliest time from which the entries fit in a page. A period cannot split a block, so the newest always counts whole. */
+        private long startOfPage() {
+            if (newestFirst.size() <= size.pageEntries()) {
+                return 0;
+            }
+            long afterSurplusMillis = newestFirst.get(size.pageEntries()).timeMillis() + 1;
+            return Math.min(afterSurplusMillis, newestFirst.getFirst().timeMillis());
         }
 
         private <T> Consumer<Optional<T>> then(Consumer<T> next) {

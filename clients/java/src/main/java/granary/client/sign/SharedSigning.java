@@ -27,6 +27,16 @@ public final class SharedSigning {
             List<TransactionBody> bodies,
             Function<TransactionBody, Object> kindOf,
             Function<List<TransactionBody>, List<Signer>> signersOf) {
+        return signGroups(genesis, bodies, kindOf, signersOf, 1);
+    }
+
+    /** Signs as above, but waits for so many signatures at once. {@code signersOf} still runs on the calling thread. */
+    public static List<Transaction> signGroups(
+            Genesis genesis,
+            List<TransactionBody> bodies,
+            Function<TransactionBody, Object> kindOf,
+            Function<List<TransactionBody>, List<Signer>> signersOf,
+            int atOnce) {
         var signed = new Transaction[bodies.size()];
         Map<List<Object>, List<Integer>> groups = IntStream.range(0, bodies.size())
                 .boxed()
@@ -34,15 +44,29 @@ public final class SharedSigning {
                         index -> List.of(bodies.get(index).signers(), kindOf.apply(bodies.get(index))),
                         LinkedHashMap::new,
                         Collectors.toList()));
-        groups.values().stream()
+        List<Runnable> signings = groups.values().stream()
                 .flatMap(group -> group.stream().gather(Gatherers.windowFixed(Authorisation.MAX_BODIES)))
-                .forEach(places -> {
+                .<Runnable>map(places -> {
                     List<TransactionBody> some =
                             places.stream().map(bodies::get).toList();
-                    Iterator<Transaction> together = Transaction.signTogether(genesis, some, signersOf.apply(some))
-                            .iterator();
-                    places.forEach(place -> signed[place] = together.next());
-                });
+                    List<Signer> signers = signersOf.apply(some);
+                    return () -> {
+                        Iterator<Transaction> together =
+                                Transaction.signTogether(genesis, some, signers).iterator();
+                        places.forEach(place -> signed[place] = together.next());
+                    };
+                })
+                .toList();
+        if (Math.min(atOnce, signings.size()) <= 1) {
+            signings.forEach(Runnable::run);
+        } else {
+            var _ = signings.stream()
+                    .gather(Gatherers.mapConcurrent(atOnce, signing -> {
+                        signing.run();
+                        return signing;
+                    }))
+                    .toList();
+        }
         return List.of(signed);
     }
 }

@@ -9,6 +9,18 @@ import java.util.Optional;
 
 /** The private keys that one party holds. Implementations are thread-safe. */
 public interface Wallet {
+    Wallet EMPTY = new Wallet() {
+        @Override
+        public Optional<Signer> signer(long account, PublicKey key) {
+            return Optional.empty();
+        }
+
+        @Override
+        public Optional<Signer> memberKey(int member) {
+            return Optional.empty();
+        }
+    };
+
     /** Returns the signer for one of an account's keys. A wallet that derives its keys needs the account's number. */
     Optional<Signer> signer(long account, PublicKey key);
 

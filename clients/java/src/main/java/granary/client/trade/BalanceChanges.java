@@ -1,6 +1,7 @@
 package granary.client.trade;
 
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import java.math.BigInteger;
@@ -53,7 +54,8 @@ final class BalanceChanges {
     private void add(Operation operation) {
         switch (operation) {
             case Operation.Transfer(long from, long to, long amount) -> move(from, Flow.PAYS, to, Flow.GETS, amount);
-            case Operation.DefineAsset(AssetId id, var _, long issuer) -> note(issuer, "becomes the issuer of " + id);
+            case Operation.DefineAsset(AssetId id, var _, long issuer, var _) ->
+                note(issuer, "becomes the issuer of " + id);
             case Operation.Issue(AssetId id, long to, long amount) -> {
                 note(referenced.asset(id).issuer(), "issues " + amount(BigInteger.valueOf(amount), to));
                 add(to, Flow.GETS, amount);
@@ -62,8 +64,15 @@ final class BalanceChanges {
                 note(referenced.asset(id).issuer(), "redeems " + amount(BigInteger.valueOf(amount), from));
                 add(from, Flow.PAYS, amount);
             }
-            case Operation.OpenAccount opening -> note(opening.account(), "is opened");
+            case Operation.OpenAccount opening -> {
+                note(opening.account(), "is opened");
+                if (referenced.needsConsent(opening)) {
+                    noteIssuer(
+                            opening.asset(), "lets account %d hold %s".formatted(opening.account(), opening.asset()));
+                }
+            }
             case Operation.SetStatus change -> note(change.account(), "becomes " + change.status());
+            case Operation.Return back -> move(back.from(), Flow.PAYS, back.to(), Flow.GETS, back.amount());
             case Operation.Rekey rekey -> note(rekey.account(), "PASSES TO WHOEVER HOLDS ITS NEW KEYS");
             case Operation.PlaceHold terms ->
                 move(terms.from(), Flow.SETS_ASIDE, terms.to(), Flow.IS_PROMISED, terms.amount());
@@ -77,7 +86,25 @@ final class BalanceChanges {
                 move(terms.from(), Flow.GETS_BACK, terms.to(), Flow.IS_NO_LONGER_PROMISED, terms.amount());
                 note(terms.releaser(), "is the releaser of a hold that ends");
             }
+            case Operation.IssuerControl control -> noteIssuer(control.asset(), decision(control));
         }
+    }
+
+    private static String decision(Operation.IssuerControl control) {
+        return switch (control) {
+            case Operation.SetRestricted(AssetId id, boolean restricted) ->
+                (restricted ? "restricts " : "lifts the restriction on ") + id;
+            case Operation.SetMemberConsent(AssetId id, int member, Consent consent) ->
+                "has its consent to member %d holding %s %s".formatted(member, id, consent);
+            case Operation.SetAccountConsent(var _, long account, Consent consent) ->
+                "has its consent to account %d %s".formatted(account, consent);
+            case Operation.SetIssuerFreeze(var _, long account, boolean frozen) ->
+                (frozen ? "freezes account " : "thaws account ") + account;
+        };
+    }
+
+    private void noteIssuer(AssetId asset, String event) {
+        note(referenced.asset(asset).issuer(), event);
     }
 
     private void move(long from, Flow out, long to, Flow in, long amount) {

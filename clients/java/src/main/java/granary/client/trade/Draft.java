@@ -4,14 +4,16 @@ import granary.client.sign.Wallet;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
-import granary.protocol.crypto.MerklePath;
+import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
+import granary.protocol.genesis.Signable;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -32,15 +34,19 @@ public final class Draft {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final TransactionBody body;
+    private final List<TransactionBody> bodies;
+    private final List<TransactionKey> keys;
+    private final MerkleTree tree;
     private final ProofBundle proofBundle;
     private final ReferencedRecords referenced;
     private final List<Party> parties;
     private final Party origin;
     private final Map<PublicKey, Signature> signatures;
 
-    /** The signatures must have been checked. */
+    /** The caller checks the signatures. */
     Draft(TransactionBody body, ProofBundle known, Map<PublicKey, Signature> signatures) {
-        int signedBytes = body.encode().length + body.signers().size() * Authorisation.encodedBytes(0, 1);
+        bodies = BodySeries.from(body, known.genesis().timing());
+        int signedBytes = body.encode().length + body.signers().size() * Authorisation.encodedBytes(0, bodies.size());
         if (signedBytes > Transaction.MAX_BYTES) {
             throw tooLarge();
         }
@@ -55,6 +61,16 @@ public final class Draft {
                 .filter(party -> party.origin() == body.origin() && !referenced.isOpenedHere(body.origin()))
                 .findFirst()
                 .orElseThrow(() -> Reason.MALFORMED.because("its origin is not one of its parties"));
+        Ticket ticket = body.ticket();
+        // Under another draft's ticket a signature could call that one off, and a party that is left out could not call
+        // off this one.
+        if (ticket != null && !ticket.equals(ticketUntil(ticket.deadlineMillis()))) {
+            throw Reason.BAD_DRAFT.because("its ticket is not the one that its terms and parties give");
+        }
+        keys = bodies.stream()
+                .map(each -> new TransactionKey(each.origin(), each.id(), each.hash()))
+                .toList();
+        tree = new MerkleTree(keys.stream().map(TransactionKey::bodyHash).toList());
     }
 
     /**
@@ -76,6 +92,10 @@ public final class Draft {
         }
         try {
             References.require(reference);
+            MalformedException.require(
+                    operations.stream().noneMatch(Operation.Return.class::isInstance)
+                            || References.bytesOf(reference).length <= Operation.Return.MAX_REFERENCE_BYTES,
+                    "a return's reference has at most 80 bytes");
         } catch (MalformedException e) {
             throw Reason.MALFORMED.because(String.valueOf(e.getMessage()));
         }
@@ -114,6 +134,15 @@ public final class Draft {
         return TransactionId.at(timeMillis, RANDOM);
     }
 
+    /** Makes a new id for a draft that is to be valid from now {@link #until} that time. */
+    public static TransactionId idClosingBy(Genesis genesis, long nowMillis, long deadlineMillis) {
+        if (deadlineMillis <= nowMillis) {
+            throw Reason.MALFORMED.because("that deadline has passed");
+        }
+        return TransactionId.at(
+                Math.min(nowMillis, deadlineMillis - genesis.timing().idWindowMillis()), RANDOM);
+    }
+
     /** Parses a draft, and verifies every proof and signature offline. */
     public static Draft read(String json, Verifier verifier) {
         return read(StrictJsonObject.parse(json), verifier);
@@ -136,12 +165,34 @@ public final class Draft {
         return DraftFile.write(this);
     }
 
+    /**
+     * Returns an unsigned draft of the same terms that can settle once, at any time up to the deadline, which may be ten hours after it
+     * opens. {@link DraftSettler} submits it, looks it up and calls it off.
+     */
+    public Draft until(long deadlineMillis) {
+        if (referenced.usesOwnHold()) {
+            throw Reason.MALFORMED.because("a draft with a deadline cannot name a hold that it places itself");
+        }
+        return new Draft(body.withTicket(ticketUntil(deadlineMillis)), proofBundle, Map.of());
+    }
+
+    public boolean hasDeadline() {
+        return body.ticket() != null;
+    }
+
+    /** Returns the first body, which determines any others. */
     public TransactionBody body() {
         return body;
     }
 
+    /** Returns the first body's key, which names the draft. */
     public TransactionKey key() {
-        return new TransactionKey(body.origin(), body.id(), body.hash());
+        return keys.getFirst();
+    }
+
+    /** Returns the keys of all the bodies that a signature covers, earliest first. */
+    public List<TransactionKey> keys() {
+        return keys;
     }
 
     public ProofBundle proofBundle() {
@@ -163,7 +214,7 @@ public final class Draft {
     }
 
     public long closesMillis() {
-        return body.id().closesMillis(proofBundle.genesis().timing());
+        return bodies.getLast().id().closesMillis(proofBundle.genesis().timing());
     }
 
     public Optional<Signature> signature(PublicKey key) {
@@ -203,27 +254,52 @@ public final class Draft {
             if (!body.signers().contains(signer.publicKey())) {
                 throw Reason.NOT_A_SIGNER.because("this draft needs no signature from the key " + signer.publicKey());
             }
-            more.computeIfAbsent(
-                    signer.publicKey(),
-                    _ -> Authorisation.sign(proofBundle.genesis(), signer, List.of(body.hash()))
-                            .getFirst()
-                            .signature());
+            more.computeIfAbsent(signer.publicKey(), _ -> signer.sign(bytesToSign()));
         }
         return new Draft(body, proofBundle, more);
     }
 
+    /** Returns the one transaction of a draft without a deadline. */
     public Transaction transaction() {
+        if (hasDeadline()) {
+            throw Reason.MALFORMED.because(
+                    "no one transaction decides a draft with a deadline: give it to a DraftSettler");
+        }
+        return transaction(key());
+    }
+
+    /** Returns the signed transaction that has one of the {@link #keys}. */
+    public Transaction transaction(TransactionKey key) {
         List<PublicKey> missing = missing();
         if (!missing.isEmpty()) {
             throw Reason.MISSING_SIGNER.because(missing.stream()
                     .map(this::nameOf)
-                    .collect(Collectors.joining(", ", "it is not yet signed by ", "")));
+                    .collect(Collectors.joining(", ", "it is not yet signed by ", consentAdvice())));
         }
+        int index = keys.indexOf(key);
         return Transaction.of(
-                body,
+                bodies.get(index),
                 body.signers().stream()
-                        .map(key -> alone(signature(key).orElseThrow()))
+                        .map(signer -> new Authorisation(
+                                signature(signer).orElseThrow(), index, bodies.size(), tree.path(index)))
                         .toList());
+    }
+
+    /** Returns a sentence to append to an error if an issuer has yet to consent to an opening, and otherwise nothing. */
+    public String consentAdvice() {
+        for (Operation operation : body.operations()) {
+            if (operation instanceof Operation.OpenAccount opening && referenced.needsConsent(opening)) {
+                long issuer = referenced.asset(opening.asset()).issuer();
+                if (!referenced.account(issuer).keys().isSatisfiedBy(List.copyOf(signatures.keySet()))) {
+                    return ". %s is restricted: its issuer, account %d, must sign a draft of this opening, or consent to member %d as a whole"
+                            .formatted(
+                                    opening.asset(),
+                                    issuer,
+                                    referenced.account(opening.account()).member());
+                }
+            }
+        }
+        return "";
     }
 
     /** Describes a key by its first digits and the parties for which it signs. */
@@ -237,8 +313,15 @@ public final class Draft {
         return referenced;
     }
 
-    static Authorisation alone(Signature signature) {
-        return new Authorisation(signature, 0, 1, MerklePath.EMPTY);
+    byte[] bytesToSign() {
+        return proofBundle.genesis().bytesToSign(new Signable.About(Signable.Kind.TRANSACTIONS, tree.root()));
+    }
+
+    private Ticket ticketUntil(long deadlineMillis) {
+        return new Ticket(
+                body.withTicket(null).hash(),
+                deadlineMillis,
+                parties.stream().map(Party::origin).distinct().sorted().toList());
     }
 
     private static TradeException tooLarge() {

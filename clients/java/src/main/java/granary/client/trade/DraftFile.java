@@ -6,11 +6,9 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Ed25519;
-import granary.protocol.crypto.MerkleJoinCache;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Genesis;
-import granary.protocol.genesis.Signable;
 import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Verdict;
@@ -19,7 +17,6 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -76,17 +73,21 @@ final class DraftFile {
                 "it is for another network");
         // A summary shows only operations, and a signer must see all that it signs.
         MalformedException.require(body.claim() == null, "it has a claim on payment keys, which no draft may have");
-        Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body, genesis);
+        Map<PublicKey, Signature> signatures = signatures(in.list("signatures"), body);
         var proofs = new StrictJsonObject(in.get("proofs"));
         Verifier own = proofs.has("handovers") ? HandoverFile.follow(proofs.get("handovers"), verifier) : verifier;
         var proofBundle =
                 ProofBundle.of(own.epoch(), proofs(proofs.list("records"), RecordProof::read, own.register()::record));
         proofs.requireAllRead();
         in.requireAllRead();
-        return new Draft(body, proofBundle, signatures);
+        var draft = new Draft(body, proofBundle, signatures);
+        signatures.forEach((key, signature) -> MalformedException.require(
+                Ed25519.SCHEME.verify(key, draft.bytesToSign(), signature),
+                "the key " + key + " did not sign this body"));
+        return draft;
     }
 
-    private static Map<PublicKey, Signature> signatures(List<JsonNode> items, TransactionBody body, Genesis genesis) {
+    private static Map<PublicKey, Signature> signatures(List<JsonNode> items, TransactionBody body) {
         var signatures = new HashMap<PublicKey, Signature>();
         for (JsonNode item : items) {
             var in = new StrictJsonObject(item);
@@ -96,11 +97,6 @@ final class DraftFile {
             MalformedException.require(
                     body.signers().contains(key) && signatures.put(key, signature) == null,
                     "it has a signature that it does not need");
-            Signable signed =
-                    Objects.requireNonNull(Draft.alone(signature).statementFor(body.hash(), new MerkleJoinCache()));
-            MalformedException.require(
-                    Ed25519.SCHEME.verify(key, genesis.bytesToSign(signed), signature),
-                    "the key " + key + " did not sign this body");
         }
         return signatures;
     }

@@ -7,6 +7,8 @@ import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.TransactionBody;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,6 +22,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** Explains to a signer, in plain words, all that a draft would do. It uses only the body and the verified proofs. */
 public final class DraftSummary {
     private static final int FENCED_COLUMNS = 64;
+    private static final DateTimeFormatter TIME =
+            DateTimeFormatter.ofPattern("HH:mm:ss 'UTC on' uuuu-MM-dd").withZone(ZoneOffset.UTC);
 
     private final Draft draft;
     private final TransactionBody body;
@@ -94,8 +98,13 @@ public final class DraftSummary {
     }
 
     public String window() {
-        return "It can run from %s to %s, and at no other time."
-                .formatted(Instant.ofEpochMilli(draft.opensMillis()), Instant.ofEpochMilli(draft.closesMillis()));
+        Instant opens = Instant.ofEpochMilli(draft.opensMillis());
+        Instant closes = Instant.ofEpochMilli(draft.closesMillis());
+        return draft.hasDeadline()
+                ? ("Its deadline is %s. Once all have signed, whoever has this file can settle it, once, at any moment from %s until then."
+                                + " Until it settles, any party that signs it can call it off.")
+                        .formatted(TIME.format(closes), TIME.format(opens))
+                : "It can run from %s to %s, and at no other time.".formatted(opens, closes);
     }
 
     public String reference() {
@@ -143,7 +152,11 @@ public final class DraftSummary {
      * scroll the rest away nor pass for a part of it.
      */
     public String text() {
-        var lines = new ArrayList<>(List.of("Transaction %s of %s".formatted(body.id(), draft.origin())));
+        var lines = new ArrayList<>(List.of(
+                draft.hasDeadline()
+                        ? "Draft %s of %s. It may run under another id, so ask for its outcome with this file."
+                                .formatted(body.id(), draft.origin())
+                        : "Transaction %s of %s".formatted(body.id(), draft.origin())));
         lines.addAll(draftersText());
         List<String> operations = operations();
         section(

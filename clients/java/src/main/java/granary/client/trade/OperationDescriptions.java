@@ -3,6 +3,7 @@ package granary.client.trade;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Keyring;
@@ -26,8 +27,13 @@ public final class OperationDescriptions {
         return switch (operation) {
             case Operation.Transfer(long from, long to, long amount) ->
                 "Pay %s from %s to %s.".formatted(amount(amount, from), account(from), account(to));
-            case Operation.DefineAsset(AssetId id, Goods goods, long issuer) ->
-                "Define %s as %s. Only %s may issue and redeem it.".formatted(id, of(goods), account(issuer));
+            case Operation.DefineAsset(AssetId id, Goods goods, long issuer, boolean restricted) ->
+                "Define %s as %s. Only %s may issue and redeem it.%s"
+                        .formatted(
+                                id,
+                                of(goods),
+                                account(issuer),
+                                restricted ? " Other members need that account's consent to hold it." : "");
             case Operation.Issue(AssetId id, long to, long amount) ->
                 "Issue %s to %s.".formatted(amount(amount, id), account(to));
             case Operation.Redeem(AssetId id, long from, long amount) ->
@@ -42,9 +48,36 @@ public final class OperationDescriptions {
                 };
             case Operation.Rekey(long number, Keyring keys) ->
                 "Put %s under %s, in place of its present keys.".formatted(account(number), of(keys));
+            case Operation.Return back ->
+                "Return %s from %s to %s, of payment %s (entry %d)."
+                        .formatted(
+                                amount(back.amount(), back.from()),
+                                account(back.from()),
+                                account(back.to()),
+                                back.payment(),
+                                back.sequence());
             case Operation.PlaceHold terms -> hold(terms);
             case Operation.PostHold(HoldId id, long amount) -> post(id, amount);
             case Operation.ReleaseHold(HoldId id) -> release(id);
+            case Operation.SetRestricted(AssetId id, boolean restricted) ->
+                restricted
+                        ? "Require the issuer's consent to other members' new accounts in %s.".formatted(id)
+                        : "Let members open accounts in %s without the issuer's consent.".formatted(id);
+            case Operation.SetMemberConsent(AssetId id, int member, Consent consent) ->
+                switch (consent) {
+                    case UNSET -> "Treat %s like any other member in %s.".formatted(member(member), id);
+                    case GIVEN -> "Consent to any accounts in %s at %s.".formatted(id, member(member));
+                    case WITHDRAWN ->
+                        "Withdraw consent to all accounts in %s at %s. They can pay, but not be paid."
+                                .formatted(id, member(member));
+                };
+            case Operation.SetAccountConsent(AssetId id, long number, Consent consent) ->
+                consent == Consent.GIVEN
+                        ? "Consent again to %s holding %s.".formatted(account(number), id)
+                        : "Withdraw consent to %s holding %s. It can pay, but not be paid."
+                                .formatted(account(number), id);
+            case Operation.SetIssuerFreeze(AssetId id, long number, boolean frozen) ->
+                "%s %s, as the issuer of %s.".formatted(frozen ? "Freeze" : "Thaw", account(number), id);
         };
     }
 
@@ -92,6 +125,16 @@ public final class OperationDescriptions {
         Operation.PlaceHold terms = referenced.terms(id);
         return "Release to %s what is left of the %s held for %s in hold %s."
                 .formatted(account(terms.from()), amount(terms.amount(), terms.from()), account(terms.to()), id);
+    }
+
+    private String member(int number) {
+        return referenced == null
+                ? "member " + number
+                : "%s (member %d)"
+                        .formatted(
+                                SafeText.of(
+                                        referenced.epoch().members().get(number).name()),
+                                number);
     }
 
     String account(long number) {

@@ -3,8 +3,11 @@ package granary.client.trade;
 import granary.client.file.OperationFields;
 import granary.client.trade.TradeException.Reason;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.state.Entry;
+import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Keyring;
@@ -82,7 +85,13 @@ public final class OperationJson {
         return switch (type) {
             case "transfer" ->
                 new Operation.Transfer(in.account("from"), in.account("to"), amount(in, in.account("from")));
-            case "define-asset" -> new Operation.DefineAsset(asset(in), goods(in), in.account("issuer"));
+            case "return" -> giveBack(in);
+            case "define-asset" ->
+                new Operation.DefineAsset(
+                        asset(in),
+                        goods(in),
+                        in.account("issuer"),
+                        in.has("restricted") ? in.flag("restricted") : goods(in).isRestrictedByDefault());
             case "issue" -> new Operation.Issue(asset(in), in.account("to"), amount(in, in.account("to")));
             case "redeem" -> new Operation.Redeem(asset(in), in.account("from"), amount(in, in.account("from")));
             case "open-account" -> new Operation.OpenAccount(newNumber(in), asset(in), keys(in));
@@ -100,12 +109,43 @@ public final class OperationJson {
                 new Operation.PostHold(
                         hold(in), amount(in, referenced.terms(hold(in)).from()));
             case "release-hold" -> new Operation.ReleaseHold(hold(in));
+            case "set-restricted" -> new Operation.SetRestricted(asset(in), in.flag("restricted"));
+            case "set-member-consent" -> new Operation.SetMemberConsent(asset(in), in.small("member"), consent(in));
+            case "set-account-consent" ->
+                new Operation.SetAccountConsent(asset(in), in.account("account"), consent(in));
+            case "set-issuer-freeze" ->
+                new Operation.SetIssuerFreeze(asset(in), in.account("account"), in.flag("frozen"));
             default ->
                 throw Reason.MALFORMED.because(
-                        SafeText.quoted(type) + " is not a type of operation. Those are transfer,"
-                                + " define-asset, issue, redeem, open-account, set-status, rekey, place-hold, post-hold and"
-                                + " release-hold");
+                        SafeText.quoted(type) + " is not a type of operation. Those are transfer, return,"
+                                + " define-asset, issue, redeem, open-account, set-status, rekey, place-hold, post-hold,"
+                                + " release-hold, set-restricted, set-member-consent, set-account-consent and set-issuer-freeze");
         };
+    }
+
+    /** What the payment's entry says need not be given, and must be right if it is. Without an amount, all of it is returned. */
+    private Operation giveBack(StrictJsonObject in) {
+        EntryProof proof = referenced.payment(in.account("from"), in.account("sequence"));
+        Entry paid = proof.entry();
+        if (in.has("asset")) {
+            referenced.requireHolds(paid.account(), asset(in));
+        }
+        Operation.Return back =
+                Returns.of(proof, in.has("amount") ? amount(in, paid.account()) : paid.amount(), referenced.epoch());
+        if ((in.has("to") && in.account("to") != back.to())
+                || (in.has("payment")
+                        && !in.text("payment").equals(back.payment().toString()))) {
+            throw Reason.UNKNOWN_PAYMENT.because("entry %d is another payment: %s, from account %d"
+                    .formatted(back.sequence(), back.payment(), back.to()));
+        }
+        if (!in.has("to")
+                && paid.kind() == Entry.Kind.TRANSFER
+                && paid.transaction().origin() != back.to()) {
+            throw Reason.MALFORMED.because(
+                    "that payment came by a route or in a trade, and its return goes only to account %d, which made that leg. To go on, give that as \"to\""
+                            .formatted(back.to()));
+        }
+        return back;
     }
 
     private long amount(StrictJsonObject in, long account) {
@@ -158,6 +198,15 @@ public final class OperationJson {
                 .orElseThrow(() -> Reason.MALFORMED.because("\"status\" must be open, frozen or closed"));
     }
 
+    private static Consent consent(StrictJsonObject in) {
+        String word = in.text("consent");
+        return Stream.of(Consent.values())
+                .filter(consent -> consent.toString().equals(word))
+                .findFirst()
+                .orElseThrow(
+                        () -> Reason.MALFORMED.because("\"consent\" must be given, withdrawn or, for a member, unset"));
+    }
+
     private static long expiry(String text) {
         try {
             long millis = Instant.parse(text).toEpochMilli();
@@ -174,10 +223,12 @@ public final class OperationJson {
             case Operation.Transfer(long from, var _, long amount) -> withAmount(out, amount, from);
             case Operation.Issue(var _, long to, long amount) -> withAmount(out, amount, to);
             case Operation.Redeem(var _, long from, long amount) -> withAmount(out, amount, from);
+            case Operation.Return back -> withAmount(out, back.amount(), back.from());
             case Operation.PlaceHold terms -> withAmount(out, terms.amount(), terms.from());
             case Operation.PostHold(HoldId hold, long amount) ->
                 withAmount(out, amount, referenced.terms(hold).from());
-            case Operation.DefineAsset _,
+            case Operation.DefineAsset definition -> out.put("restricted", definition.restricted());
+            case Operation.IssuerControl _,
                     Operation.OpenAccount _,
                     Operation.SetStatus _,
                     Operation.Rekey _,

@@ -11,6 +11,7 @@ import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
@@ -35,7 +37,7 @@ public final class ProofBundle {
     }
 
     /** Finds the present once, before the first record or the epoch is asked for. */
-    private static final class PresentRecords implements Source {
+    private static final class PresentRecords implements Source, Entries {
         private final Supplier<Duration> timeLeft;
         private GranaryClient client;
 
@@ -53,12 +55,26 @@ public final class ProofBundle {
         public RecordProof record(RecordKey key) {
             return await(reader().record(key, timeLeft.get())).proof();
         }
+
+        @Override
+        public Optional<EntryProof> entry(Account account, long sequence) {
+            return await(reader().feed(account.member(), sequence, Duration.ZERO, timeLeft.get()))
+                    .first();
+        }
     }
+
+    /** A source of verified entries, by their account and their number in its member's feed. It may give another account's entry. */
+    public interface Entries {
+        Optional<EntryProof> entry(Account account, long sequence);
+    }
+
+    private static final Entries NO_ENTRIES = (_, _) -> Optional.empty();
 
     private final Genesis genesis;
     private final Supplier<Epoch> known;
     private final Supplier<Epoch> ofProofs;
     private final Source source;
+    private final Entries entries;
     private final Map<RecordKey, RecordProof> records = new LinkedHashMap<>();
 
     public ProofBundle(Epoch known, Source source) {
@@ -67,10 +83,17 @@ public final class ProofBundle {
 
     /** @param known gives an epoch that is no older than any proof which the source has returned */
     public ProofBundle(Genesis genesis, Supplier<Epoch> known, Source source) {
-        this(genesis, known, known, source);
+        this(genesis, known, source, NO_ENTRIES);
     }
 
-    private ProofBundle(Genesis genesis, Supplier<Epoch> known, Supplier<Epoch> ofProofs, Source source) {
+    /** Only a bundle with a source of entries can make a return. */
+    public ProofBundle(Genesis genesis, Supplier<Epoch> known, Source source, Entries entries) {
+        this(genesis, known, known, source, entries);
+    }
+
+    private ProofBundle(
+            Genesis genesis, Supplier<Epoch> known, Supplier<Epoch> ofProofs, Source source, Entries entries) {
+        this.entries = entries;
         this.genesis = genesis;
         this.known = known;
         this.ofProofs = ofProofs;
@@ -88,7 +111,7 @@ public final class ProofBundle {
             throw new IllegalArgumentException("the client is of another network");
         }
         var present = new PresentRecords(client, timeLeft);
-        return new ProofBundle(genesis, () -> present.reader().epoch(), present);
+        return new ProofBundle(genesis, () -> present.reader().epoch(), present, present);
     }
 
     /** Makes a bundle that has these verified proofs and can fetch no more. */
@@ -106,7 +129,8 @@ public final class ProofBundle {
                         .orElseThrow(() -> Reason.BAD_DRAFT.because(
                                 key instanceof RecordKey.OfAccount(long number)
                                         ? "it has no proof of account " + number
-                                        : "it has no proof of an asset or hold that it names")));
+                                        : "it has no proof of an asset or hold that it names")),
+                NO_ENTRIES);
     }
 
     public Genesis genesis() {
@@ -157,6 +181,13 @@ public final class ProofBundle {
                         "there is no hold " + id + ": it was never placed, or ended long ago"));
     }
 
+    /** Returns the entry with that number, if it is this account's. */
+    public Optional<EntryProof> entry(Account account, long sequence) {
+        return sequence < 0
+                ? Optional.empty()
+                : entries.entry(account, sequence).filter(proof -> proof.entry().account() == account.number());
+    }
+
     /** Returns the lowest number that this member may open above all its accounts. */
     public long nextAccount(int member) {
         return proofOf(new RecordKey.OfBook(member))
@@ -167,18 +198,23 @@ public final class ProofBundle {
 
     /** Makes an empty bundle that reads from this one, and so ends up with only the proofs that it was asked for. */
     ProofBundle extract() {
-        return new ProofBundle(genesis, known, ofProofs, this::proofOf);
+        return new ProofBundle(genesis, known, ofProofs, this::proofOf, entries);
     }
 
     /** Makes a bundle that reads from this one, but gives a proof of an ended epoch only if the present bears it out. */
     ProofBundle confirmedBy(ProofBundle present) {
-        return new ProofBundle(genesis, known, ofProofs, key -> {
-            RecordProof proof = proofOf(key);
-            if (proof.seal().epoch() < epoch().number()) {
-                proof.record().ifPresent(present::requireSameFixedFacts);
-            }
-            return proof;
-        });
+        return new ProofBundle(
+                genesis,
+                known,
+                ofProofs,
+                key -> {
+                    RecordProof proof = proofOf(key);
+                    if (proof.seal().epoch() < epoch().number()) {
+                        proof.record().ifPresent(present::requireSameFixedFacts);
+                    }
+                    return proof;
+                },
+                entries);
     }
 
     private void requireSameFixedFacts(RegisterRecord claimed) {

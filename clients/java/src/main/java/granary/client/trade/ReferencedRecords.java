@@ -5,16 +5,19 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
+import granary.protocol.statement.EntryProof;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
-import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Resolves the accounts, assets and holds that some operations name, from a proof bundle or from the operations that
@@ -24,7 +27,14 @@ final class ReferencedRecords {
     private final ProofBundle proofBundle;
     private final Map<Long, Account> opened = new HashMap<>();
     private final Map<AssetId, Asset> defined = new HashMap<>();
+
+    /** The assets whose consents the operations so far have changed. */
+    private final Map<AssetId, Asset> changed = new HashMap<>();
+
+    private final Set<Long> needingConsent = new HashSet<>();
     private final Map<HoldId, Operation.PlaceHold> placed = new HashMap<>();
+
+    private boolean usesOwnHold;
 
     ReferencedRecords(ProofBundle proofBundle) {
         this.proofBundle = proofBundle;
@@ -58,12 +68,14 @@ final class ReferencedRecords {
             case Operation.SetStatus(long number, var _) ->
                 scale(account(number).asset());
             case Operation.Rekey(long number, var _) -> scale(account(number).asset());
+            case Operation.Return back -> requirePayment(back.from(), back.to(), back.amount());
             case Operation.PlaceHold terms -> requireTerms(terms);
             case Operation.ReleaseHold(HoldId id) -> requireTerms(terms(id));
             case Operation.PostHold(HoldId id, long amount) -> {
                 requirePositive(amount);
                 requireTerms(terms(id));
             }
+            case Operation.IssuerControl control -> control(control);
         }
     }
 
@@ -80,8 +92,13 @@ final class ReferencedRecords {
         return opened.containsKey(account);
     }
 
+    /** Whether the issuer must sign this opening, at its place among the operations. */
+    boolean needsConsent(Operation.OpenAccount opening) {
+        return needingConsent.contains(opening.account());
+    }
+
     Asset asset(AssetId id) {
-        Asset asset = defined.get(id);
+        Asset asset = changed.getOrDefault(id, defined.get(id));
         return asset != null ? asset : proofBundle.asset(id);
     }
 
@@ -91,7 +108,17 @@ final class ReferencedRecords {
 
     Operation.PlaceHold terms(HoldId id) {
         Operation.PlaceHold terms = placed.get(id);
+        usesOwnHold |= terms != null;
         return terms != null ? terms : proofBundle.hold(id).terms();
+    }
+
+    /** Whether an operation names a hold that an earlier one places, and so depends on the id. */
+    boolean usesOwnHold() {
+        return usesOwnHold;
+    }
+
+    EntryProof payment(long account, long sequence) {
+        return Returns.payment(proofBundle, account, sequence);
     }
 
     long nextAccount(int member) {
@@ -138,7 +165,7 @@ final class ReferencedRecords {
             throw Reason.MALFORMED.because("the issuer of %s must be an account of member %d, but %d is of member %d"
                     .formatted(id, id.member(), definition.issuer(), manager));
         }
-        if (defined.put(id, new Asset(id, definition.goods(), definition.issuer(), BigInteger.ZERO)) != null) {
+        if (defined.put(id, Asset.definedBy(definition)) != null) {
             throw Reason.MALFORMED.because(id + " is defined twice");
         }
     }
@@ -154,6 +181,29 @@ final class ReferencedRecords {
                 number, member, opening.asset(), AccountStatus.OPEN, false, opening.keys(), 0, 0, Hash.ZERO);
         if (opened.put(number, account) != null) {
             throw Reason.MALFORMED.because("account " + number + " is opened twice");
+        }
+        Asset asset = asset(opening.asset());
+        if (asset.needsIssuerToOpen(member)) {
+            account(asset.issuer());
+            needingConsent.add(number);
+        }
+    }
+
+    private void control(Operation.IssuerControl control) {
+        Asset asset = asset(control.asset());
+        account(asset.issuer());
+        switch (control) {
+            case Operation.SetRestricted(AssetId id, boolean restricted) ->
+                changed.put(id, asset.withConsents(asset.consents().withRestricted(restricted)));
+            case Operation.SetMemberConsent(AssetId id, int member, Consent consent) -> {
+                if (requireMember(member) == id.member()) {
+                    throw Reason.MALFORMED.because(
+                            "member %d needs no consent to hold its own asset".formatted(member));
+                }
+                changed.put(id, asset.withConsents(asset.consents().with(member, consent)));
+            }
+            case Operation.SetAccountConsent(AssetId id, long number, var _) -> requireHolds(number, id);
+            case Operation.SetIssuerFreeze(AssetId id, long number, var _) -> requireHolds(number, id);
         }
     }
 

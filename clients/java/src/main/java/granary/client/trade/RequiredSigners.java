@@ -17,12 +17,17 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.stream.Stream;
 
 /** Works out which parties must sign some operations, and which of their keys a body should name. */
 final class RequiredSigners {
     private final ReferencedRecords referenced;
     private final Collection<PublicKey> named;
     private final SequencedSet<Party> parties = new LinkedHashSet<>();
+
+    /** The issuers that must consent to an opening. That depends on their assets' state, so none is the origin for it. */
+    private final SequencedSet<Party> consenting = new LinkedHashSet<>();
+
     private final Map<Long, AccountStatus> statusSet = new HashMap<>();
 
     /** @param named keys that are to sign, which decide wherever the rules allow more than one set of parties */
@@ -33,7 +38,7 @@ final class RequiredSigners {
     }
 
     List<Party> all() {
-        return List.copyOf(parties);
+        return Stream.concat(parties.stream(), consenting.stream()).distinct().toList();
     }
 
     /**
@@ -52,7 +57,7 @@ final class RequiredSigners {
     /** Every key that a body names must sign, so of an account's keys it names only as many as the account needs. */
     List<PublicKey> chooseKeys(Wallet wallet) {
         var chosen = new LinkedHashSet<PublicKey>();
-        for (Party party : parties) {
+        for (Party party : all()) {
             chosen.addAll(party.keys().keys().stream()
                     .sorted(Comparator.<PublicKey, Boolean>comparing(key -> !named.contains(key))
                             .thenComparing(key -> !chosen.contains(key))
@@ -75,10 +80,17 @@ final class RequiredSigners {
     private List<Party> signing(Operation operation) {
         return switch (operation) {
             case Operation.Transfer transfer -> List.of(account(transfer.from()));
-            case Operation.DefineAsset(AssetId id, var _, long issuer) -> List.of(account(issuer), member(id.member()));
+            case Operation.DefineAsset(AssetId id, var _, long issuer, var _) ->
+                List.of(account(issuer), member(id.member()));
+            case Operation.Return back -> List.of(account(back.from()));
             case Operation.Issue issue -> List.of(issuer(issue.asset()));
             case Operation.Redeem(AssetId id, long from, var _) -> List.of(account(from), issuer(id));
-            case Operation.OpenAccount opening -> List.of(memberOf(opening.account()));
+            case Operation.OpenAccount opening -> {
+                if (referenced.needsConsent(opening)) {
+                    consenting.add(issuer(opening.asset()));
+                }
+                yield List.of(memberOf(opening.account()));
+            }
             case Operation.SetStatus(long number, AccountStatus status) -> {
                 statusSet.put(number, status);
                 yield List.of(memberOf(number));
@@ -94,6 +106,7 @@ final class RequiredSigners {
             case Operation.PostHold(HoldId id, var _) ->
                 List.of(account(referenced.terms(id).poster()));
             case Operation.ReleaseHold(HoldId id) -> releasing(referenced.terms(id));
+            case Operation.IssuerControl control -> List.of(issuer(control.asset()));
         };
     }
 

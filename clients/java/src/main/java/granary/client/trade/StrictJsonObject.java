@@ -72,6 +72,12 @@ final class StrictJsonObject {
         return Math.toIntExact(number(name, 0xffff));
     }
 
+    boolean flag(String name) {
+        JsonNode value = get(name);
+        require(value.isBoolean(), name, "true or false");
+        return value.booleanValue();
+    }
+
     List<JsonNode> list(String name) {
         JsonNode value = get(name);
         require(value.isArray(), name, "a list");

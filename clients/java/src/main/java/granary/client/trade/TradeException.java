@@ -15,6 +15,7 @@ public final class TradeException extends RuntimeException {
         UNKNOWN_ACCOUNT,
         UNKNOWN_ASSET,
         UNKNOWN_HOLD,
+        UNKNOWN_PAYMENT,
         MISSING_SIGNER,
         /** A key was offered that the transaction has no use for. */
         NOT_A_SIGNER,

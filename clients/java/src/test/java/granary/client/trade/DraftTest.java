@@ -120,7 +120,7 @@ class DraftTest {
     void theWordsLeaveNothingOut() {
         DraftSummary words = DraftSummary.of(Market.draft(OperationJsonTest.EVERY_KIND, ""), Set.of(key("farmer")));
 
-        assertThat(words.operations()).hasSize(10).doesNotHaveDuplicates();
+        assertThat(words.operations()).hasSize(11).doesNotHaveDuplicates();
         assertThat(words.text())
                 .contains(words.operations())
                 .contains("7.5 CORN@0", "corn, grade 2, crop of 2027, in tonnes", "expires after 2027-09-30T17:00:00Z")

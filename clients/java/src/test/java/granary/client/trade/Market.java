@@ -36,7 +36,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -49,17 +48,7 @@ final class Market {
     static final AssetId USD = new AssetId(0, "USD");
     static final AssetId WHEAT = new AssetId(0, "WHEAT");
     static final HoldId LIEN = new HoldId(1003, ID, 7);
-    static final Wallet EMPTY = new Wallet() {
-        @Override
-        public Optional<Signer> signer(long account, PublicKey key) {
-            return Optional.empty();
-        }
-
-        @Override
-        public Optional<Signer> memberKey(int member) {
-            return Optional.empty();
-        }
-    };
+    static final Wallet EMPTY = Wallet.EMPTY;
 
     private static final Seal SEAL = anySeal();
     private static final List<RegisterRecord> RECORDS = List.of(

@@ -7,6 +7,7 @@ import granary.client.trade.TradeException.Reason;
 import granary.protocol.transaction.Operation;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ class OperationJsonTest {
             {'type':'issue','to':9000,'amount':'7.5','asset':'CORN@0'},
             {'type':'redeem','from':1003,'amount':'1','asset':'WHEAT@0'},
             {'type':'set-status','account':1004,'status':'open'},
+            {'type':'set-issuer-freeze','asset':'USD@0','account':1002,'frozen':true},
             {'type':'rekey','account':1001,'keys':['%2$s']},
             {'type':'place-hold','from':1001,'to':1002,'amount':'3','asset':'USD@0','poster':1000,'releaser':1004,'expires':'2027-09-30T17:00:00Z'},
             {'type':'post-hold','hold':'%3$s','amount':'2','asset':'WHEAT@0'},
@@ -30,11 +32,35 @@ class OperationJsonTest {
         List<Operation> operations = draft.body().operations();
 
         assertThat(operations)
-                .<Class<?>>extracting(Object::getClass)
-                .containsExactlyInAnyOrder(Operation.class.getPermittedSubclasses());
+                .<Class<?>>extracting(operation -> operation instanceof Operation.IssuerControl
+                        ? Operation.IssuerControl.class
+                        : operation.getClass())
+                // A return needs a true history, so ReturnedPayments has it.
+                .containsExactlyInAnyOrderElementsOf(Stream.of(Operation.class.getPermittedSubclasses())
+                        .filter(kind -> !kind.equals(Operation.Return.class))
+                        .toList());
         assertThat(operations.getFirst()).isEqualTo(new Operation.Transfer(1001, 1002, 1250));
         assertThat(OperationJson.read(OperationJson.write(draft.body(), draft.proofBundle()), Market.proofBundle()))
                 .isEqualTo(operations);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'currency':'euro'|true",
+                "'currency':'euro','restricted':false|false",
+                "'commodity':'rye','grade':'2','crop_year':2027,'measure':'t'|false",
+                "'commodity':'rye','grade':'2','crop_year':2027,'measure':'t','restricted':true|true"
+            })
+    void onlyACurrencyIsRestrictedUnlessItsDefinitionSays(String fields, boolean restricted) {
+        Draft draft =
+                Market.draft("{'type':'define-asset','asset':'NEW@0','issuer':1000,'scale':1," + fields + "}", "");
+
+        assertThat(OperationJson.read(OperationJson.write(draft.body(), draft.proofBundle()), Market.proofBundle()))
+                .isEqualTo(draft.body().operations())
+                .allMatch(operation -> ((Operation.DefineAsset) operation).restricted() == restricted);
     }
 
     @Test

@@ -2,6 +2,7 @@ package granary.execution.index;
 
 import granary.execution.archive.ArchiveGap;
 import granary.execution.archive.StoredBlocks;
+import granary.execution.index.store.EntrySlice;
 import granary.execution.index.store.FeedRun;
 import granary.execution.index.store.IndexTable;
 import granary.execution.index.store.PageReader;
@@ -9,14 +10,19 @@ import granary.execution.index.store.RangeScan;
 import granary.execution.ledger.history.SealedHead;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleMultiPath;
 import granary.protocol.port.Disk;
+import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.ProvenBlock;
 import granary.protocol.state.ProvenEntry;
 import granary.protocol.statement.BlockEntries;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryChainQuery;
+import granary.protocol.statement.EntryPlace;
 import granary.protocol.statement.EntryProof;
+import granary.protocol.statement.EntrySpan;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * or the archive still lacks the records that would prove it.
  */
 final class IndexSearch {
+    /** Blocks' records are read this many at a time, since a few large blocks may fill a span. */
+    private static final int RECORDS_AT_ONCE = 256;
+
     private final Disk disk;
     private final StoredBlocks blocks;
     private final ArchiveGap gap;
@@ -93,6 +102,36 @@ final class IndexSearch {
                 .filter(later -> isHead(newest, later.entry().previous()))
                 .flatMap(later -> backFrom(newest, cursor, query)
                         .map(entries -> new EntryChainPage(entries, Optional.of(later))));
+    }
+
+    /** Reads all the ledger's entries from a place on, until the span is full. */
+    Optional<EntrySpan> span(EntryPlace from) {
+        int most = Math.clamp(sealed.height() - from.height() + 1, 0, EntrySpan.FULL_BLOCKS);
+        if (most > 0 && !canProve(from.height())) {
+            return Optional.empty();
+        }
+        var unread = new ArrayDeque<BlockRecord>();
+        var taken = new ArrayList<BlockRecord>();
+        var slices = new ArrayList<EntrySpan.Slice>();
+        for (int bytes = 0; bytes < EntrySpan.FULL_BYTES && taken.size() < most; ) {
+            if (unread.isEmpty()) {
+                long first = from.height() + taken.size();
+                unread.addAll(blocks.records(first, first + Math.min(RECORDS_AT_ONCE, most - taken.size()) - 1));
+            }
+            BlockRecord block = unread.remove();
+            taken.add(block);
+            int[] due = EntrySpan.slicesDue(from, block);
+            for (int i = 0; i < due.length && bytes < EntrySpan.FULL_BYTES; i++) {
+                EntrySlice slice = pages.slice(block.height(), due[i]).orElse(null);
+                if (slice == null) {
+                    return Optional.empty();
+                }
+                slices.add(new EntrySpan.Slice(slice.entries(), slice.path()));
+                bytes += slice.entries().bytes().length();
+            }
+        }
+        MerkleMultiPath path = sealed.head().history().pathOfRun(from.height(), taken.size(), blocks::subtree);
+        return Optional.of(new EntrySpan(from, taken, path, slices, sealed.seal()));
     }
 
     private static boolean isHead(@Nullable Entry entry, Hash head) {

@@ -160,9 +160,13 @@ public final class IndexServer {
     }
 
     private boolean isDue(Pending pending, View under) {
-        boolean waitsForNews = pending.request instanceof FeedRequest feed
-                && host.clock().steadyMillis() - pending.arrivedMillis < feed.waitMillis()
-                && length(feed, under) == 0;
+        long waitedMillis = host.clock().steadyMillis() - pending.arrivedMillis;
+        boolean waitsForNews = switch (pending.request) {
+            case FeedRequest feed -> waitedMillis < feed.waitMillis() && length(feed, under) == 0;
+            case ClientMessage.SpanRequest span ->
+                waitedMillis < span.waitMillis() && span.from().height() > under.sealed.height();
+            case ChainRequest _ -> false;
+        };
         return under.sealed.height() >= pending.request.floorHeight()
                 && !waitsForNews
                 && host.network().hasRoom(pending.client);
@@ -178,6 +182,12 @@ public final class IndexServer {
                 int length = length(feed, under);
                 search(pending, under, (long) length * PROVEN_ENTRY_BYTES, search -> page(feed, length, under, search));
             }
+            case ClientMessage.SpanRequest span ->
+                search(
+                        pending,
+                        under,
+                        0,
+                        search -> search.span(span.from()).map(found -> new ClientMessage.Span(span.request(), found)));
             case ChainRequest chain ->
                 search(
                         pending,

@@ -9,6 +9,7 @@ import granary.execution.ledger.history.ResultTree;
 import granary.execution.ledger.keys.ClaimRules;
 import granary.execution.ledger.keys.KeyLogGrowth;
 import granary.execution.ledger.rules.HoldRules;
+import granary.execution.ledger.rules.TicketRules;
 import granary.execution.ledger.rules.TransactionContext;
 import granary.execution.ledger.rules.VerifiedTransaction;
 import granary.execution.ledger.rules.WorkingAccount;
@@ -24,6 +25,7 @@ import granary.protocol.state.Outcome;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -179,7 +181,11 @@ public final class BlockExecution {
         if (idStatus instanceof IdStatus.IdUsed) {
             return Outcome.CONFLICT;
         }
-        return new TransactionContext(state, transaction, position, header.timeMillis()).run();
+        var context = new TransactionContext(state, transaction, position, header.timeMillis());
+        Ticket ticket = transaction.ticket();
+        return ticket == null
+                ? context.run()
+                : TicketRules.run(transaction, ticket, header.timeMillis(), state, context::run);
     }
 
     private Outcome validateOrigin(VerifiedTransaction transaction) {

@@ -8,6 +8,7 @@ import granary.protocol.message.ClientMessage;
 import granary.protocol.message.OperatorMessage;
 import granary.protocol.port.Clock;
 import granary.protocol.port.Host;
+import granary.protocol.port.Network;
 import granary.protocol.port.NodeIdentity;
 
 /**
@@ -16,12 +17,14 @@ import granary.protocol.port.NodeIdentity;
  */
 public final class ClientRequestHandler {
     private final Clock clock;
+    private final Network network;
     private final ReadView readView;
     private final WatchServer watches;
     private final ReadServer reads;
     private final BlockRecordServer blockRecords;
     private final RefusalServer refusals;
     private final KeyLogServer keyLogs;
+    private final ListServer lists;
 
     public ClientRequestHandler(
             NodeIdentity identity, Host host, Archive archive, Archive.Restored restored, int recentBlocks) {
@@ -34,12 +37,14 @@ public final class ClientRequestHandler {
 
     private ClientRequestHandler(NodeIdentity identity, Host host, Archive archive, ReadView readView) {
         clock = host.clock();
+        network = host.network();
         this.readView = readView;
         watches = new WatchServer(identity, host, archive, readView);
         blockRecords = new BlockRecordServer(host, readView);
         refusals = new RefusalServer(host, archive, readView);
         reads = new ReadServer(host, readView);
         keyLogs = new KeyLogServer(host, archive, readView, reads);
+        lists = new ListServer(identity, host, readView);
     }
 
     /**
@@ -60,11 +65,19 @@ public final class ClientRequestHandler {
     }
 
     public void read(ClientId client, ClientMessage.Read read) {
-        reads.read(client, ReadTarget.of(read));
+        reads.read(client, ReadTarget.of(read, found -> network.send(client, found)));
     }
 
     public void lookup(ClientId client, ClientMessage.Lookup lookup) {
-        reads.read(client, ReadTarget.of(lookup));
+        reads.read(client, ReadTarget.of(lookup, found -> network.send(client, found)));
+    }
+
+    public void leaves(ClientId client, ClientMessage.LeavesRequest request) {
+        reads.read(client, new ReadTarget.Keys(request, leaves -> network.send(client, leaves)));
+    }
+
+    public void list(ClientId client, ClientMessage.ListRequest request) {
+        lists.ask(client, request);
     }
 
     public void records(ClientId client, OperatorMessage.RecordsRequest request) {
@@ -97,6 +110,7 @@ public final class ClientRequestHandler {
         keyLogs.ran(block);
         reads.advanceWaiting();
         keyLogs.advance();
+        lists.advanceWaiting();
     }
 
     public void sealed(SealedHead sealed) {
@@ -110,6 +124,7 @@ public final class ClientRequestHandler {
     public void tick() {
         reads.advanceWaiting();
         keyLogs.advance();
+        lists.advanceWaiting();
         watches.tick();
         blockRecords.tick();
     }

@@ -135,16 +135,17 @@ final class KeyLogServer {
     private void prove(Pending pending, long leastSize) {
         KeyLogRequest request = pending.request;
         pending.proving = true;
-        var target = new ReadTarget(
+        var target = new ReadTarget.Range(
                 request.request(),
                 request.floorHeight(),
                 register -> LeafRange.of(register.slotCovering(request.log())),
                 proven -> proven.answers(request.log())
-                        && KeyLogHead.frontierIn(request.log(), proven).size() >= leastSize);
-        reads.read(pending.client, target, found -> {
-            pending.proof = new RecordProof(request.log(), found.records(), found.seal());
-            answerProven(pending.client.member());
-        });
+                        && KeyLogHead.frontierIn(request.log(), proven).size() >= leastSize,
+                found -> {
+                    pending.proof = new RecordProof(request.log(), found.records(), found.seal());
+                    answerProven(pending.client.member());
+                });
+        reads.read(pending.client, target);
     }
 
     private void answerProven(int member) {

@@ -5,16 +5,14 @@ import granary.execution.ledger.history.SealedHead;
 import granary.execution.limit.MemoryQuota;
 import granary.protocol.genesis.ClientId;
 import granary.protocol.limit.FairScheduler;
-import granary.protocol.message.ClientMessage;
 import granary.protocol.port.Host;
 import granary.protocol.register.LeafRange;
-import granary.protocol.register.ProvenRecords;
 import granary.protocol.verify.Fault;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
 
 /**
  * Answers reads of the register with Merkle proofs. A read is answered at once under the latest seal, if that reaches
@@ -37,10 +35,9 @@ final class ReadServer {
     /** A read is dropped after this long, because the reader has asked another node by then. */
     private static final long TIMEOUT_MILLIS = 10_000;
 
-    private record Pending(
-            ClientId client, ReadTarget query, int weight, long deadlineMillis, Consumer<ClientMessage.Found> taker) {}
+    private record Pending(ClientId client, ReadTarget query, int weight, long deadlineMillis) {}
 
-    private record Held(Pending pending, long height, ProvenRecords proven) {}
+    private record Held(Pending pending, long height, ReadTarget.Proof proof) {}
 
     private final Host host;
     private final ReadView readView;
@@ -64,23 +61,18 @@ final class ReadServer {
         scheduler = new FairScheduler(host.clock(), LEAVES_PER_SECOND, BURST_LEAVES, 1);
     }
 
+    /** A read that is dropped gives its target no answer. */
     void read(ClientId client, ReadTarget query) {
-        read(client, query, found -> host.network().send(client, found));
-    }
-
-    /** Works as any read of that client does, but gives the answer to the taker. A read that is dropped gives none. */
-    void read(ClientId client, ReadTarget query, Consumer<ClientMessage.Found> taker) {
-        if (!reads.admits(client.member(), 1)) {
+        if (!reads.admits(client.member(), query.places())) {
             refuse(client);
             return;
         }
-        charge(client, 1);
+        charge(client, query, 1);
         advance(new Pending(
                 client,
                 query,
                 query.weight(readView.ledger().register()),
-                host.clock().steadyMillis() + TIMEOUT_MILLIS,
-                taker));
+                host.clock().steadyMillis() + TIMEOUT_MILLIS));
     }
 
     /** A member's honest processes may together fill its quota. Only a connection that does so alone has misbehaved. */
@@ -91,8 +83,8 @@ final class ReadServer {
         }
     }
 
-    private void charge(ClientId client, int count) {
-        reads.charge(client.member(), count);
+    private void charge(ClientId client, ReadTarget query, int count) {
+        reads.charge(client.member(), (long) count * query.places());
         readsByConnection.merge(client, count, (before, more) -> before + more == 0 ? null : before + more);
     }
 
@@ -101,7 +93,7 @@ final class ReadServer {
             Held next = held.remove();
             heldLeaves.charge(next.pending.client.member(), -next.pending.weight());
             if (next.height == sealed.height() && readView.isOpen()) {
-                answer(next.pending, sealed, next.proven);
+                answer(next.pending, sealed, next.proof);
             } else {
                 waiting.add(next.pending);
             }
@@ -118,42 +110,41 @@ final class ReadServer {
     private void advance(Pending pending) {
         if (host.clock().steadyMillis() > pending.deadlineMillis
                 || !host.network().isConnected(pending.client)) {
-            charge(pending.client, -1);
+            charge(pending.client, pending.query, -1);
         } else if (reachesFloor(readView.ledger().head().height(), pending)) {
-            scheduler.submit(pending.client, finished -> finished.accept(prove(pending) ? pending.weight : 0));
+            scheduler.submit(pending.client, finished -> finished.accept(prove(pending)));
         } else {
             waiting.add(pending);
         }
     }
 
-    /** Returns false if the read cannot be proven yet, and so waits again. */
-    private boolean prove(Pending pending) {
+    /** Returns the proof's weight, or 0 if the read cannot be proven yet, and so waits again. */
+    private int prove(Pending pending) {
         SealedHead sealed = readView.sealed();
         boolean mayAnswer = readView.isOpen() && host.network().hasRoom(pending.client);
-        if (mayAnswer && sealed != null && answerUnder(sealed, pending)) {
-            return true;
+        if (mayAnswer && sealed != null) {
+            Optional<ReadTarget.Proof> proof = proveUnder(sealed, pending);
+            if (proof.isPresent()) {
+                answer(pending, sealed, proof.get());
+                return proof.get().weight();
+            }
         }
         if (mayAnswer && canHold(pending)) {
             long height = readView.ledger().head().height();
+            ReadTarget.Proof proof = readView.prove(pending.query, height).orElseThrow();
             heldLeaves.charge(pending.client.member(), pending.weight());
-            held.add(new Held(pending, height, readView.prove(pending.query, height)));
-            return true;
+            held.add(new Held(pending, height, proof));
+            return proof.weight();
         }
         waiting.add(pending);
-        return false;
+        return 0;
     }
 
-    private boolean answerUnder(SealedHead sealed, Pending pending) {
-        if (!reachesFloor(sealed.height(), pending)
-                || !readView.canProve(sealed, host.clock().steadyMillis())) {
-            return false;
-        }
-        ProvenRecords proven = readView.prove(pending.query, sealed.height());
-        if (!pending.query.answeredBy().test(proven)) {
-            return false;
-        }
-        answer(pending, sealed, proven);
-        return true;
+    private Optional<ReadTarget.Proof> proveUnder(SealedHead sealed, Pending pending) {
+        return reachesFloor(sealed.height(), pending)
+                        && readView.canProve(sealed, host.clock().steadyMillis())
+                ? readView.prove(pending.query, sealed.height())
+                : Optional.empty();
     }
 
     private boolean canHold(Pending pending) {
@@ -167,8 +158,8 @@ final class ReadServer {
         return height >= pending.query.floorHeight();
     }
 
-    private void answer(Pending pending, SealedHead sealed, ProvenRecords proven) {
-        charge(pending.client, -1);
-        pending.taker.accept(new ClientMessage.Found(pending.query.request(), sealed.seal(), proven));
+    private void answer(Pending pending, SealedHead sealed, ReadTarget.Proof proof) {
+        charge(pending.client, pending.query, -1);
+        proof.answer().accept(sealed.seal());
     }
 }

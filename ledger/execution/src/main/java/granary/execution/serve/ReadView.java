@@ -7,17 +7,16 @@ import granary.execution.ledger.Ledger;
 import granary.execution.ledger.history.HistoryFrontier;
 import granary.execution.ledger.history.ResultTree;
 import granary.execution.ledger.history.SealedHead;
-import granary.execution.ledger.register.Register;
 import granary.execution.ledger.register.RegisterChange;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.message.ClientMessage;
-import granary.protocol.register.ProvenRecords;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.ProvenBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,10 +104,8 @@ final class ReadView {
     }
 
     /** Proves a read at the ledger's height, or a little below it. */
-    ProvenRecords prove(ReadTarget query, long height) {
-        Register register = ledger.register();
-        return register.proveBefore(
-                ranSince(height).map(Ran::change).toList(), query.range().apply(register));
+    Optional<ReadTarget.Proof> prove(ReadTarget query, long height) {
+        return query.prove(ledger.register(), ranSince(height).map(Ran::change).toList());
     }
 
     private Stream<Ran> ranSince(long height) {

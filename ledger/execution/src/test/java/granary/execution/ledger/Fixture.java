@@ -5,11 +5,14 @@ import granary.protocol.chain.Block;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.chain.Reservations;
 import granary.protocol.codec.Bytes;
+import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.MerklePath;
+import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Capacity;
 import granary.protocol.genesis.Committee;
+import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Layer;
 import granary.protocol.genesis.Member;
@@ -18,6 +21,9 @@ import granary.protocol.genesis.Seat;
 import granary.protocol.genesis.Timing;
 import granary.protocol.register.OpeningAccounts;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PaymentProof;
+import granary.protocol.state.ProvenBlock;
+import granary.protocol.state.ProvenEntry;
 import granary.protocol.state.Result;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
@@ -25,6 +31,7 @@ import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
+import granary.protocol.transaction.PaymentId;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
@@ -60,7 +67,7 @@ public final class Fixture {
     }
 
     Fixture(List<Long> balances, int members, RecordLimits limits) {
-        var unit = new DefineAsset(UNIT, new Goods.Currency("Unit", 0), balances.size() > members ? members : 0);
+        var unit = new DefineAsset(UNIT, new Goods.Currency("Unit", 0), balances.size() > members ? members : 0, false);
         opening = OpeningAccounts.of(
                 List.of(unit),
                 IntStream.range(0, balances.size())
@@ -107,6 +114,34 @@ public final class Fixture {
                 .toList();
     }
 
+    /** Returns the entry at that height and index, as proven by these signatures on the last block's attestation. */
+    static Operation.Return returnOf(
+            List<ExecutedBlock> blocks,
+            int height,
+            int index,
+            long amount,
+            CommitteeSignatures executors,
+            Epoch epoch) {
+        List<Entry> entries = entriesOf(blocks.get(height - 1));
+        Entry entry = entries.get(index);
+        var history = new MerkleTree(
+                blocks.stream().map(block -> block.record().leaf()).toList());
+        var proof = new PaymentProof(
+                new ProvenEntry(
+                        entry,
+                        index,
+                        new MerkleTree(entries.stream().map(Entry::hash).toList()).path(index)),
+                new ProvenBlock(blocks.get(height - 1).record(), history.path(height - 1)),
+                blocks.getLast().head().state());
+        return new Operation.Return(
+                entry.account(),
+                entry.counterparty(),
+                amount,
+                PaymentId.of(entry.transaction(), entry.step()),
+                entry.sequence(),
+                proof.attestedBy(blocks.getLast().attestation(), executors, epoch));
+    }
+
     Ledger open(long layoutSeed) {
         return Ledger.open(genesis, opening, layoutSeed);
     }
@@ -133,7 +168,11 @@ public final class Fixture {
                 operations,
                 referenceOf(id),
                 Bytes.EMPTY);
+        return unsigned(body);
+    }
+
+    static Transaction unsigned(TransactionBody body) {
         var blank = new Authorisation(Signature.of(new byte[Signature.BYTES]), 0, 1, MerklePath.EMPTY);
-        return Transaction.of(body, Collections.nCopies(signers.size(), blank));
+        return Transaction.of(body, Collections.nCopies(body.signers().size(), blank));
     }
 }

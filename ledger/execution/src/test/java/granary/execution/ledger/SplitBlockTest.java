@@ -3,6 +3,7 @@ package granary.execution.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import granary.execution.ledger.dedup.KeyedHash;
+import granary.execution.ledger.history.LedgerHead;
 import granary.execution.ledger.register.LeafStore;
 import granary.execution.ledger.register.Register;
 import granary.protocol.chain.BlockHeader;
@@ -16,12 +17,15 @@ import granary.protocol.state.Result;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionId;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +55,33 @@ class SplitBlockTest {
     @Test
     void trafficOnFewPagesAndHotAccountsGivesThePlainRoots() {
         runAndCheck(25_000, () -> random.nextInt(4) == 0 ? random.nextInt(3) : FOUNDED - 1 - random.nextInt(13_000));
+    }
+
+    /** The simulator has one thread, so only this test shows that the two stages share nothing that either writes. */
+    @Test
+    void blocksThatRunWhileTheLastIsHashedGiveTheSameHeads() {
+        Ledger serial = fixture.open(2);
+        var expected = new ArrayList<>(List.of(serial.head()));
+        var overlapped = new ArrayList<LedgerHead>();
+        Supplier<LedgerHead> hashing = ledger::head;
+        for (int count : List.of(12_000, 12_000, 300, 0, 12_000, 1)) {
+            BlockHeader header =
+                    Fixture.after(serial.head().header(), serial.head().timeMillis() + 100);
+            List<PackedTransactions> batches = List.of(PackedTransactions.of(IntStream.range(0, count)
+                    .mapToObj(index -> transaction(header, index % 100 == 0, () -> random.nextLong(nextNumber)))
+                    .toList()));
+            expected.add(serial.applyPacked(header, batches).head());
+
+            BlockExecution run = ledger.begin(header, batches);
+            CompletableFuture<Void> applying = CompletableFuture.runAsync(() -> run.run(ON_THREADS));
+            overlapped.add(hashing.get());
+            applying.join();
+            Supplier<ExecutedBlock> written = ledger.write(run, ON_THREADS);
+            hashing = () -> written.get().head();
+        }
+        overlapped.add(hashing.get());
+
+        assertThat(overlapped).isEqualTo(expected);
     }
 
     private void runAndCheck(int count, LongSupplier accounts) {

@@ -100,6 +100,8 @@ class TradePropertiesTest {
     void tradersMeetEveryKindOfEntryAndEveryRefusalOfAnOperation() {
         var kinds = EnumSet.noneOf(Entry.Kind.class);
         var outcomes = EnumSet.of(Outcome.CONFLICT, Outcome.REGISTER_FULL, Outcome.NOT_CLAIMANT, Outcome.KEY_TAKEN);
+        outcomes.addAll(EnumSet.range(Outcome.OVER_LIMIT, Outcome.PAYMENT_TOO_OLD));
+        kinds.add(Entry.Kind.RETURN);
         for (long seed = 0; seed < 5; seed++) {
             var market = new Market();
             trade(market, seed, (_, _) -> {

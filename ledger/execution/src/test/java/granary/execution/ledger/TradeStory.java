@@ -7,6 +7,7 @@ import granary.protocol.chain.VoteCertificate;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.CommitteeSignatures;
 import granary.protocol.crypto.Ed25519;
+import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.crypto.Signer;
@@ -24,6 +25,7 @@ import granary.protocol.state.Seal;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Keyring;
@@ -39,6 +41,8 @@ import granary.protocol.transaction.Operation.ReleaseHold;
 import granary.protocol.transaction.Operation.SetStatus;
 import granary.protocol.transaction.Operation.Transfer;
 import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.PaymentEvidence;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
@@ -50,6 +54,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A short history, truly signed and run by the real ledger, on the network of the published vectors. */
 final class TradeStory {
@@ -74,7 +79,7 @@ final class TradeStory {
         ledger = Ledger.open(
                 genesis,
                 OpeningAccounts.of(
-                        List.of(new DefineAsset(Fixture.UNIT, new Goods.Currency("units", 0), 0)),
+                        List.of(new DefineAsset(Fixture.UNIT, new Goods.Currency("units", 0), 0, false)),
                         IntStream.range(0, 5)
                                 .mapToObj(number -> new OpeningAccounts.Opening(
                                         number, Fixture.UNIT, keys(1, "account:" + number), 1000))),
@@ -82,8 +87,8 @@ final class TradeStory {
         run(sign(
                 Origins.ofMember(0),
                 List.of("member:0", "account:0", "account:1"),
-                new DefineAsset(CASH, new Goods.Currency("US dollar", 2), 0),
-                new DefineAsset(WHEAT, new Goods.Grain("Hard red winter wheat", "No. 2", 2026, "bushels", 3), 1),
+                new DefineAsset(CASH, new Goods.Currency("US dollar", 2), 0, false),
+                new DefineAsset(WHEAT, new Goods.Grain("Hard red winter wheat", "No. 2", 2026, "bushels", 3), 1, false),
                 new OpenAccount(BUYER_CASH, CASH, keys(2, "buyer:0", "buyer:1", "buyer:2")),
                 new OpenAccount(SELLER_CASH, CASH, keys(1, "seller")),
                 new OpenAccount(SELLER_WHEAT, WHEAT, keys(1, "seller")),
@@ -108,6 +113,19 @@ final class TradeStory {
                         new Redeem(CASH, SELLER_CASH, 25_000),
                         new Rekey(SELLER_CASH, keys(2, "seller", "seller:1"))),
                 sign(Origins.ofMember(0), List.of("member:0"), new SetStatus(4, AccountStatus.FROZEN)));
+        var ticket = new Ticket(Hash.ZERO, genesis.createdMillis() + 3_600_000, List.of(2L, 3L));
+        run(sign(2, List.of("account:2"), ticket, new Transfer(2, 3, 5)));
+        run(
+                sign(
+                        0,
+                        List.of("account:0", "member:0"),
+                        new DefineAsset(new AssetId(0, "EUR"), new Goods.Currency("euro", 2), 0),
+                        new Operation.SetRestricted(CASH, true),
+                        new Operation.SetAccountConsent(CASH, BUYER_CASH, Consent.WITHDRAWN),
+                        new Operation.SetIssuerFreeze(CASH, SELLER_CASH, true)),
+                sign(0, List.of("account:0"), new Operation.SetMemberConsent(CASH, 1, Consent.GIVEN)));
+        Seal earlier = seal(ledger.head());
+        run(sign(3, List.of("account:3"), Fixture.returnOf(blocks, 4, 1, 2, earlier.executors(), genesis)));
         seal = seal(ledger.head());
     }
 
@@ -125,18 +143,52 @@ final class TradeStory {
         return ledger.register().prove(key);
     }
 
+    /** The account truly signs a return whose executors have signed something else. */
+    Transaction withForgedWitness(Operation.Return back) {
+        byte[] attested = back.evidence().attested().array().clone();
+        attested[attested.length - 1] ^= 1;
+        var forged = new Operation.Return(
+                back.from(),
+                back.to(),
+                back.amount(),
+                back.payment(),
+                back.sequence(),
+                new PaymentEvidence(
+                        back.evidence().paths(),
+                        Bytes.wrap(attested),
+                        back.evidence().witnesses()));
+        TransactionBody truth = transactions.getLast().body();
+        return Transaction.signAlone(
+                genesis,
+                new TransactionBody(
+                        truth.networkTag(), truth.id(), truth.origin(), truth.signers(), List.of(forged), Bytes.EMPTY),
+                key("account:" + back.from()));
+    }
+
     private void run(Transaction... inBlock) {
         BlockHeader header = Fixture.after(ledger.head().header(), ledger.head().timeMillis() + 1000);
         blocks.add(ledger.apply(header, List.of(inBlock)));
     }
 
     private Transaction sign(long origin, List<String> signers, Operation... operations) {
+        return sign(origin, signers, null, operations);
+    }
+
+    private Transaction sign(long origin, List<String> signers, @Nullable Ticket ticket, Operation... operations) {
         var id = new TransactionId(genesis.createdMillis() << 16 | 0x7000, 1L << 63 | transactions.size());
         List<PublicKey> keys =
                 signers.stream().map(name -> key(name).publicKey()).toList();
         String reference = operations.length > 1 ? "Contract 4471, café" : "";
         var body = new TransactionBody(
-                TransactionBody.networkTag(genesis), id, origin, keys, List.of(operations), reference, Bytes.EMPTY);
+                TransactionBody.networkTag(genesis),
+                id,
+                origin,
+                keys,
+                List.of(operations),
+                reference,
+                Bytes.EMPTY,
+                null,
+                ticket);
         transactions.add(Transaction.of(
                 body,
                 signers.stream()

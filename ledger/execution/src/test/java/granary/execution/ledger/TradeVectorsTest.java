@@ -10,6 +10,7 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
@@ -23,6 +24,7 @@ import granary.protocol.state.Receipt;
 import granary.protocol.state.Result;
 import granary.protocol.state.Seal;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.verify.Fault;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A failure here means that a layout or a rule changed, which breaks every existing ledger, or every other client. */
@@ -56,6 +59,7 @@ class TradeVectorsTest {
         addRecords();
         addForgeries();
         addMalformed();
+        addMalformedConsents();
     }
 
     @Test
@@ -83,17 +87,25 @@ class TradeVectorsTest {
     }
 
     @Test
-    void storyHasOneRefusalAndEveryOperation() {
+    void storyHasTwoRefusalsAndEveryOperation() {
         assertThat(story.blocks.stream()
                         .flatMap(block -> Fixture.resultsOf(block).stream())
                         .map(Result::outcome))
-                .containsOnly(Outcome.SETTLED, Outcome.WRONG_ASSET)
-                .containsOnlyOnce(Outcome.WRONG_ASSET);
+                .containsOnly(Outcome.SETTLED, Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED)
+                .containsOnlyOnce(Outcome.WRONG_ASSET, Outcome.NOT_PERMITTED);
         assertThat(story.transactions.stream()
                         .flatMap(each -> each.body().operations().stream())
                         .map(Object::getClass)
                         .distinct())
-                .hasSize(Operation.class.getPermittedSubclasses().length);
+                .hasSize(kindsOf(Operation.class));
+    }
+
+    private static int kindsOf(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses())
+                        .mapToInt(TradeVectorsTest::kindsOf)
+                        .sum()
+                : 1;
     }
 
     private void addHistory() {
@@ -128,6 +140,11 @@ class TradeVectorsTest {
             add("record", name, record);
             add("record-proof", name, proofOf(record.key()));
         }
+        Asset euros = Asset.definedBy(new Operation.DefineAsset(new AssetId(0, "EUR"), Market.GOODS, 0));
+        add(
+                "record",
+                "asset-with-consents",
+                euros.withConsents(euros.consents().with(1, Consent.GIVEN).with(3, Consent.WITHDRAWN)));
         add("record-proof", "absent-account", proofOf(new RecordKey.OfAccount(99)));
         add("record-proof", "absent-asset", proofOf(new RecordKey.OfAsset(new AssetId(0, "OATS"))));
         add("record-proof", "absent-above-the-highest-key", proofOf(new RecordKey.OfCatalogue(7)));
@@ -164,6 +181,13 @@ class TradeVectorsTest {
     }
 
     private void addMalformed() {
+        var back = (Operation.Return)
+                story.transactions.getLast().body().operations().getFirst();
+        vectors.add(new Vector(
+                "transaction",
+                "return-with-a-forged-witness",
+                "bad-signature",
+                story.withForgedWitness(back).bytes()));
         PublicKey key = story.trade.body().signers().getFirst();
         add("operation", "unknown", MALFORMED, out -> out.u8(11).i64(0));
         add("operation", "unknown-status", MALFORMED, out -> out.u8(6).i64(0).u8(3));
@@ -209,6 +233,39 @@ class TradeVectorsTest {
                 "hold-of-step-32",
                 MALFORMED,
                 out -> out.u8(10).i64(0).put(story.lien.id()).u8(32));
+    }
+
+    private void addMalformedConsents() {
+        AssetId cash = TradeStory.CASH;
+        add(
+                "operation",
+                "unknown-consent",
+                MALFORMED,
+                out -> out.u8(13).put(cash).u16(1).u8(3));
+        add(
+                "operation",
+                "account-consent-unset",
+                MALFORMED,
+                out -> out.u8(14).put(cash).i64(5).u8(0));
+        addMalformedAsset("empty-consents", out -> out.u8(0).u8(0));
+        addMalformedAsset("consent-unset", out -> out.u8(1).u8(1).u16(1).u8(0));
+        addMalformedAsset(
+                "consent-twice", out -> out.u8(1).u8(2).u16(1).u8(1).u16(1).u8(2));
+    }
+
+    private void addMalformedAsset(String name, Encodable consents) {
+        add(
+                "record",
+                name,
+                MALFORMED,
+                out -> out.u8(2)
+                        .put(TradeStory.CASH)
+                        .u8(128)
+                        .put(consents)
+                        .put(Market.GOODS)
+                        .i64(0)
+                        .i64(0)
+                        .i64(0));
     }
 
     private String verdictOn(Vector vector) {

@@ -3,6 +3,7 @@ package granary.execution.ledger;
 import granary.protocol.state.Entry;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
@@ -62,8 +63,8 @@ final class Traders {
     }
 
     private Operation operation(long nowMillis) {
-        return switch (random.nextInt(16)) {
-            case 0 -> new DefineAsset(pick(ASSETS), Market.GOODS, account());
+        return switch (random.nextInt(18)) {
+            case 0 -> new DefineAsset(pick(ASSETS), Market.GOODS, account(), random.nextBoolean());
             case 1, 2 -> new Issue(pick(ASSETS), account(), amount());
             case 3 -> new Redeem(pick(ASSETS), account(), amount());
             case 4 -> Market.open(account(), pick(ASSETS));
@@ -82,7 +83,18 @@ final class Traders {
                         random.nextBoolean() ? PlaceHold.NEVER : nowMillis + random.nextInt(-1, 12));
             case 10, 11 -> new PostHold(hold(), amount());
             case 12 -> new ReleaseHold(hold());
+            case 13, 14 -> decision(pick(ASSETS));
             default -> new Transfer(account(), account(), amount());
+        };
+    }
+
+    private Operation decision(AssetId asset) {
+        boolean stops = random.nextInt(3) == 0;
+        return switch (random.nextInt(4)) {
+            case 0 -> new Operation.SetRestricted(asset, stops);
+            case 1 -> new Operation.SetMemberConsent(asset, random.nextInt(3), pick(List.of(Consent.values())));
+            case 2 -> new Operation.SetAccountConsent(asset, account(), stops ? Consent.WITHDRAWN : Consent.GIVEN);
+            default -> new Operation.SetIssuerFreeze(asset, account(), stops);
         };
     }
 

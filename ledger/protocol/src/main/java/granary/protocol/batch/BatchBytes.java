@@ -4,6 +4,8 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.keys.Claim;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
@@ -16,6 +18,9 @@ public final class BatchBytes {
     /** This many bodies fill the lanes of the widest vectors twice. */
     private static final int PARSED_AT_ONCE = 32;
 
+    /** The work that a return adds for the two Merkle paths of its evidence, which take up to 95 hashes. */
+    private static final int WORK_OF_PATHS = 8;
+
     private BatchBytes() {}
 
     /** What a transaction adds to a batch's length. */
@@ -25,13 +30,23 @@ public final class BatchBytes {
 
     /**
      * What a transaction adds to a batch's work. One unit pays for running an operation, checking a signer's signature and
-     * remembering a payment key. A claim's own signature is free, or every payment with a key would weigh two.
+     * remembering a payment key and a charge, or looking up a ticket's party. A claim's own signature is free, or every payment with a key would weigh two.
      */
     public static int workOf(Transaction transaction) {
         TransactionBody body = transaction.body();
         Claim claim = body.claim();
-        int keys = claim == null ? 0 : claim.keys().size();
-        return Math.max(keys, Math.max(body.operations().size(), body.signers().size()));
+        Ticket ticket = body.ticket();
+        int named = claim != null
+                ? Math.max(claim.keys().size(), claim.charges().size())
+                : ticket != null ? ticket.parties().size() : 0;
+        int work = Math.max(
+                named, Math.max(body.operations().size(), body.signers().size()));
+        for (int step = 0; step < body.operations().size(); step++) {
+            if (body.operations().get(step) instanceof Operation.Return back) {
+                work += WORK_OF_PATHS + back.evidence().witnesses().size();
+            }
+        }
+        return work;
     }
 
     public static byte[] join(List<Bytes> transactions) {

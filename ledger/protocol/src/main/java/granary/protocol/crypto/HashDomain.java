@@ -24,7 +24,8 @@ public enum HashDomain {
     DESCRIPTION(10),
     BATCH_LIST(12),
     CHARTER(13),
-    OPENING_PAYLOAD(14);
+    OPENING_PAYLOAD(14),
+    LIST(20);
 
     /** This is set by a {@link HashWarmUpWorkload}. It changes no hash. */
     private static volatile boolean lanesApproved;

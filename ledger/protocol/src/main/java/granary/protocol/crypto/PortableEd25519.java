@@ -3,7 +3,7 @@ package granary.protocol.crypto;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
 /** Bouncy Castle's pure Java Ed25519, which checks the cofactored equation. */
-final class PortableEd25519 {
+public final class PortableEd25519 {
     private PortableEd25519() {}
 
     static boolean verify(byte[] key, byte[] message, byte[] signature) {
@@ -14,6 +14,11 @@ final class PortableEd25519 {
         byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
         Ed25519.sign(seed, 0, message, 0, message.length, signature, 0);
         return signature;
+    }
+
+    /** Loads the library and computes its tables. */
+    public static void preload() {
+        Ed25519.precompute();
     }
 
     static byte[] publicKey(byte[] seed) {

@@ -75,6 +75,13 @@ public final class GenesisFile {
 
     private GenesisFile() {}
 
+    /** Builds the parser, which takes longer than reading a file does. */
+    public static void preload() {
+        var _ = JSON.readerFor(Document.class);
+        var _ = JSON.readerFor(SignatureEntry[].class);
+        var _ = JSON.readTree("{}");
+    }
+
     /**
      * Reads a genesis without checking the members' signatures. That is enough for checking proofs against a file that
      * one already trusts.

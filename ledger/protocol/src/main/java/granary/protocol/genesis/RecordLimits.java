@@ -10,13 +10,23 @@ import granary.protocol.codec.MalformedException;
  *
  * @param accounts founded or opened, closed ones included
  * @param holds active on its accounts, of which one account gets a hundredth, and all get half, unless the member signs.
- *     As many again stay in the register after they have ended
+ *     As many places again hold its used tickets and returned payments, and then the holds that ended last
  */
 public record RecordLimits(int accounts, int holds) implements Encodable {
     public static final RecordLimits STANDARD = new RecordLimits(100_000, 20_000);
 
     public RecordLimits {
         MalformedException.require(accounts >= 0 && holds >= 0, "a member's capacity cannot be negative");
+    }
+
+    /** How many tickets that the member or its accounts have used may await their deadline. */
+    public int tickets() {
+        return holds / 4;
+    }
+
+    /** Of how many payments to its accounts the register remembers what has been returned. */
+    public int returnedPayments() {
+        return Math.max(1, holds / 2);
     }
 
     @Override

@@ -20,6 +20,8 @@ public interface Signable extends Encodable {
         GENESIS(7),
         DESCRIPTION(8),
         DISPLACEMENT(9),
+        /** An executor's answer to a search for the keys of a list. */
+        LIST(25),
         LINK(10),
         /** A claim on payment keys, which grants none of the member's other powers. */
         CLAIMS(11),
@@ -46,7 +48,7 @@ public interface Signable extends Encodable {
         /** Whether a signature counts only in the epoch in which it was made. The other kinds are signed under genesis. */
         boolean isOfOneEpoch() {
             return switch (this) {
-                case BATCH_CUT, PIECE_HELD, VOTE, ATTESTATION, ABSENCE, DISPLACEMENT -> true;
+                case BATCH_CUT, PIECE_HELD, VOTE, ATTESTATION, ABSENCE, DISPLACEMENT, LIST -> true;
                 case TRANSACTIONS,
                         GENESIS,
                         DESCRIPTION,

@@ -2,9 +2,13 @@ package granary.protocol.message;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Signature;
 import granary.protocol.genesis.Signed;
 import granary.protocol.keys.log.KeyLogPage;
+import granary.protocol.list.ListAnswer;
+import granary.protocol.list.ListQuery;
 import granary.protocol.register.LeafRange;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
@@ -17,6 +21,8 @@ import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Seal;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryChainQuery;
+import granary.protocol.statement.EntryPlace;
+import granary.protocol.statement.EntrySpan;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
@@ -118,6 +124,42 @@ public sealed interface ClientMessage extends Message {
     record ChainRequest(long request, EntryChainQuery query, long floorHeight) implements IndexRequest {}
 
     record Chain(long request, EntryChainPage page) implements IndexReply {}
+
+    /**
+     * Asks an indexer for all the ledger's entries from a place on. It answers under a seal at or above the floor, as
+     * soon as that place's block is sealed, or with an empty span after the wait.
+     */
+    record SpanRequest(long request, EntryPlace from, long floorHeight, int waitMillis) implements IndexRequest {
+        public SpanRequest {
+            MalformedException.require(
+                    waitMillis >= 0 && waitMillis <= FeedRequest.MAX_WAIT_MILLIS, "the wait is too long");
+        }
+    }
+
+    record Span(long request, EntrySpan span) implements IndexReply {}
+
+    /**
+     * Asks an executor for a stretch of a list. It answers once it has run a block at or above the query's floor, whose
+     * time is at least {@code sinceMillis}. One that is busy does not answer.
+     */
+    record ListRequest(long request, ListQuery query, long sinceMillis) implements ClientMessage {}
+
+    /** Has the height at which the executor searched. It is not signed, and only helps to choose a floor at which executors agree. */
+    record Listed(long request, long height, ListAnswer answer, Signature signature) implements ClientMessage {}
+
+    /** Works as a {@link Lookup} does, for many keys under one proof. */
+    record LeavesRequest(long request, List<RecordKey> keys, long floorHeight) implements PageRequest {
+        public LeavesRequest {
+            keys = List.copyOf(keys);
+            MalformedException.require(keys.size() <= ProvenLeaves.MAX_KEYS, "a request has too many keys");
+            MalformedException.require(
+                    keys.stream()
+                            .allMatch(key -> key instanceof RecordKey.OfAccount || key instanceof RecordKey.OfHold),
+                    "only accounts and holds are listed");
+        }
+    }
+
+    record Leaves(long request, Seal seal, ProvenLeaves leaves) implements IndexReply {}
 
     /**
      * Asks any executor for the page of a key log that starts at an index. It answers under a seal at or above the floor,

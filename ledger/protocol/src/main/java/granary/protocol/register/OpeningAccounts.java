@@ -113,8 +113,7 @@ public record OpeningAccounts(Bytes packed) {
                     !unseenIssuers.contains(asset.issuer())
                             && genesis.memberOf(asset.issuer()) == asset.asset().member(),
                     "the issuer of " + asset.asset() + " is not a founding account of that member");
-            action.accept(new Asset(
-                    asset.asset(), asset.goods(), asset.issuer(), issued.getOrDefault(asset.asset(), BigInteger.ZERO)));
+            action.accept(Asset.definedBy(asset).withIssued(issued.getOrDefault(asset.asset(), BigInteger.ZERO)));
         }
         for (MemberBook book : books) {
             MalformedException.require(

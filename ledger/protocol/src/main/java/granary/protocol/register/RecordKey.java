@@ -4,6 +4,7 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Hash;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
@@ -19,6 +20,9 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
             case 4 -> new OfBook(in.u16());
             case 5 -> new OfCatalogue(in.u16());
             case 6 -> new OfKeyLog(in.u16(), KeyLog.read(in));
+            case 7 -> new OfCounters(in.u16(), in.u8());
+            case 8 -> new OfTicket(Hash.read(in));
+            case 9 -> new OfReturns(in.i64(), in.i64());
             default -> throw new MalformedException("unknown kind of record");
         };
     }
@@ -72,6 +76,20 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
         }
     }
 
+    record OfReturns(long account, long sequence) implements RecordKey {
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(9).i64(account).i64(sequence);
+        }
+    }
+
+    record OfTicket(Hash name) implements RecordKey {
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(8).put(name);
+        }
+    }
+
     record OfKeyLog(int member, KeyLog log) implements RecordKey {
         public static OfKeyLog read(LayoutReader in) {
             MalformedException.require(in.u8() == 6, "that is no key log");
@@ -86,6 +104,18 @@ public sealed interface RecordKey extends Encodable, Comparable<RecordKey> {
         @Override
         public void write(LayoutWriter out) {
             out.u8(6).u16(member).put(log);
+        }
+    }
+
+    /** A counter's group is the last byte of its name. */
+    record OfCounters(int member, int group) implements RecordKey {
+        public static OfCounters holding(int member, long counter) {
+            return new OfCounters(member, (int) counter & 0xff);
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(7).u16(member).u8(group);
         }
     }
 }

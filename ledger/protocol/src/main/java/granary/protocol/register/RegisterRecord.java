@@ -2,15 +2,16 @@ package granary.protocol.register;
 
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
+import granary.protocol.crypto.Hash;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 
 /**
- * A value in the ledger's authenticated state (the register): an account, an asset, a hold, or a member's counters,
- * list of assets or key log. Its layout starts with that of its key.
+ * A value in the ledger's authenticated state (the register): an account, an asset, a hold, a ticket's use, a payment's returns, or a member's book,
+ * list of assets, key log or daily counters. Its layout starts with that of its key.
  */
 public sealed interface RegisterRecord extends Encodable
-        permits Account, Asset, Hold, MemberBook, Catalogue, KeyLogHead {
+        permits Account, Asset, Hold, MemberBook, Catalogue, KeyLogHead, DailyCounters, TicketUse, ReturnedPayment {
     RecordKey key();
 
     static RegisterRecord read(LayoutReader in) {
@@ -21,6 +22,9 @@ public sealed interface RegisterRecord extends Encodable
             case RecordKey.OfBook(int member) -> MemberBook.read(member, in);
             case RecordKey.OfCatalogue(int member) -> Catalogue.read(member, in);
             case RecordKey.OfKeyLog log -> KeyLogHead.read(log, in);
+            case RecordKey.OfCounters group -> DailyCounters.read(group, in);
+            case RecordKey.OfTicket(Hash name) -> TicketUse.read(name, in);
+            case RecordKey.OfReturns(long account, long sequence) -> ReturnedPayment.read(account, sequence, in);
         };
     }
 }

@@ -6,10 +6,13 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.transaction.HoldId;
+import granary.protocol.transaction.PaymentId;
 import granary.protocol.transaction.References;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * One line of an account's statement: a debit, a credit, a hold, or a change of status or keys, with the balance after
@@ -21,10 +24,10 @@ import java.util.Locale;
  * @param sequence its place among all the entries of the account's member, from 0
  * @param position of the transaction's result in the block, or {@link #NO_POSITION} when a hold expired
  * @param step which of the transaction's operations made it. An expiry names the operation that placed the hold
- * @param counterparty the other account of a transfer or hold, the issuer's for an issue or redemption, or {@link #NOBODY}
+ * @param counterparty the other account of a transfer or hold, the issuer's for what the issuer did, or {@link #NOBODY}
  * @param amount the change in what the account can spend, which is then {@code balance}
  * @param heldAmount the change in what is held, which is then {@code held}
- * @param reference that of the transaction. An expiry has none, because no transaction runs to make it
+ * @param reference that of the transaction, in a return after the payment's name. An expiry has none, because no transaction runs to make it
  */
 public record Entry(
         Hash previous,
@@ -64,7 +67,12 @@ public record Entry(
         FREEZE(8),
         THAW(9),
         CLOSE(10),
-        REKEY(11);
+        REKEY(11),
+        ISSUER_FREEZE(12),
+        ISSUER_THAW(13),
+        CONSENT_WITHDRAWN(14),
+        CONSENT_GIVEN(15),
+        RETURN(16);
 
         private static final List<Kind> BY_CODE = List.of(values());
 
@@ -86,7 +94,7 @@ public record Entry(
 
         @Override
         public String toString() {
-            return name().toLowerCase(Locale.ROOT);
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
         }
     }
 
@@ -112,6 +120,20 @@ public record Entry(
                 in.i64(),
                 in.i64(),
                 References.read(in));
+    }
+
+    /** Whether this is the payee's side of a transfer, or of the posting of a hold. Nothing else can be returned. */
+    public boolean isPaymentReceived() {
+        return amount > 0 && (kind == Kind.TRANSFER || kind == Kind.POST);
+    }
+
+    /** The payment that this entry returns. The ledger itself has put that name at the start of the reference. */
+    public Optional<PaymentId> returned() {
+        if (kind != Kind.RETURN) {
+            return Optional.empty();
+        }
+        HoldId name = HoldId.parse(reference.split(" ", 2)[0]);
+        return Optional.of(new PaymentId(name.origin(), name.id(), name.step()));
     }
 
     /** The account's new head, and also this entry's leaf in its block's tree. */

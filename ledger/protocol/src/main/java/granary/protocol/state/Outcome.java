@@ -1,8 +1,8 @@
 package granary.protocol.state;
 
 import granary.protocol.codec.MalformedException;
-import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result code of an executed transaction: settled, or the reason why it was refused. Every outcome is final, and
@@ -36,7 +36,7 @@ public enum Outcome {
     ACCOUNT_IN_USE(15, true),
     /** The account or asset that was to be made is there already. */
     ALREADY_EXISTS(16, true),
-    /** No account can have that number, or the issuer is not the defining member's account. */
+    /** No account can have that number, the issuer is not the defining member's account, or a consent names no other member. */
     NOT_PERMITTED(17, true),
     /** The hold was never placed, or has ended and left the register. */
     UNKNOWN_HOLD(18, true),
@@ -48,9 +48,33 @@ public enum Outcome {
     /** The claim was not signed with its member's present key. */
     NOT_CLAIMANT(22, false),
     /** One of the claim's keys has been used since the time up to which the payer knew its log. */
-    KEY_TAKEN(23, false);
+    KEY_TAKEN(23, false),
+    /** The asset's issuer does not consent to an account that was to be opened or paid. */
+    NO_CONSENT(24, true),
+    /** The asset's issuer has frozen an account that was to pay or be paid. */
+    FROZEN_BY_ISSUER(25, true),
+    /** One of the claim's charges would take its daily counter past its limit. */
+    OVER_LIMIT(26, true),
+    /** Another transaction has used the ticket. */
+    TICKET_USED(27, true),
+    /** The ticket's deadline has passed or is over a day ahead, or the origin may not use it. */
+    BAD_TICKET(28, true),
+    /** The origin or its member has as many used tickets in the register as it may. */
+    TICKETS_FULL(29, true),
+    /** A return's evidence does not prove, by the present executors, that the payment was made as it says. */
+    UNPROVEN_PAYMENT(30, true),
+    /** The payment's returns would add up to more than was paid. */
+    OVER_RETURNED(31, true),
+    /** The register may have forgotten what was returned of a payment as old as this. */
+    PAYMENT_TOO_OLD(32, true);
 
-    private static final List<Outcome> BY_CODE = List.of(values());
+    private static final @Nullable Outcome[] BY_CODE = new Outcome[1 << Byte.SIZE];
+
+    static {
+        for (Outcome outcome : values()) {
+            BY_CODE[outcome.code] = outcome;
+        }
+    }
 
     private final int code;
     private final boolean usesId;
@@ -61,8 +85,11 @@ public enum Outcome {
     }
 
     public static Outcome ofCode(int code) {
-        MalformedException.require(code >= 0 && code < BY_CODE.size(), "unknown outcome");
-        return BY_CODE.get(code);
+        Outcome outcome = code >= 0 && code < BY_CODE.length ? BY_CODE[code] : null;
+        if (outcome == null) {
+            throw new MalformedException("unknown outcome");
+        }
+        return outcome;
     }
 
     public int code() {
@@ -72,6 +99,11 @@ public enum Outcome {
     /** Whether the transaction used up its origin's id. A stranger's transaction never does. */
     public boolean usesId() {
         return usesId;
+    }
+
+    /** Whether a transaction with this outcome has used its ticket, if it has one. */
+    public boolean usesTicket() {
+        return usesId && this != TICKET_USED && this != BAD_TICKET && this != TICKETS_FULL;
     }
 
     /**

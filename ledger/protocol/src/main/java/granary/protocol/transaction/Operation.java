@@ -10,7 +10,7 @@ public sealed interface Operation extends Encodable {
     static Operation read(LayoutReader in) {
         return switch (in.u8()) {
             case Transfer.TAG -> new Transfer(in.i64(), in.i64(), in.i64());
-            case DefineAsset.TAG -> new DefineAsset(AssetId.read(in), Goods.read(in), in.i64());
+            case DefineAsset.TAG -> DefineAsset.readFields(in);
             case Issue.TAG -> new Issue(AssetId.read(in), in.i64(), in.i64());
             case Redeem.TAG -> new Redeem(AssetId.read(in), in.i64(), in.i64());
             case OpenAccount.TAG -> new OpenAccount(in.i64(), AssetId.read(in), Keyring.read(in));
@@ -19,8 +19,19 @@ public sealed interface Operation extends Encodable {
             case PlaceHold.TAG -> new PlaceHold(in.i64(), in.i64(), in.i64(), in.i64(), in.i64(), in.i64());
             case PostHold.TAG -> new PostHold(HoldId.read(in), in.i64());
             case ReleaseHold.TAG -> new ReleaseHold(HoldId.read(in));
+            case SetRestricted.TAG -> new SetRestricted(AssetId.read(in), in.flag());
+            case SetMemberConsent.TAG -> new SetMemberConsent(AssetId.read(in), in.u16(), Consent.read(in));
+            case SetAccountConsent.TAG -> new SetAccountConsent(AssetId.read(in), in.i64(), Consent.read(in));
+            case SetIssuerFreeze.TAG -> new SetIssuerFreeze(AssetId.read(in), in.i64(), in.flag());
+            case Return.TAG ->
+                new Return(in.i64(), in.i64(), in.i64(), PaymentId.read(in), in.i64(), PaymentEvidence.read(in));
             default -> throw new MalformedException("unknown operation");
         };
+    }
+
+    /** Whether release 0.2 could parse it: see {@link TransactionBody#isOfRelease02}. */
+    default boolean isOfRelease02() {
+        return Byte.toUnsignedInt(encode()[0]) <= ReleaseHold.TAG;
     }
 
     /** Moves minor units between two accounts of one asset. The payer signs. */
@@ -36,13 +47,49 @@ public sealed interface Operation extends Encodable {
     /**
      * Defines an asset. The member in the id signs, and so does the issuer: an account of that member, whose keys will
      * govern the asset.
+     *
+     * @param restricted whether other members need the issuer's consent to open accounts in it
      */
-    record DefineAsset(AssetId asset, Goods goods, long issuer) implements Operation {
+    record DefineAsset(AssetId asset, Goods goods, long issuer, boolean restricted) implements Operation {
         private static final int TAG = 2;
+
+        /** Defines a currency as restricted, and grain as open to every member. */
+        public DefineAsset(AssetId asset, Goods goods, long issuer) {
+            this(asset, goods, issuer, goods.isRestrictedByDefault());
+        }
+
+        private static DefineAsset readFields(LayoutReader in) {
+            AssetId asset = AssetId.read(in);
+            MarkedGoods marked = MarkedGoods.read(in);
+            return new DefineAsset(asset, marked.goods(), in.i64(), marked.restricted());
+        }
+
+        @Override
+        public boolean isOfRelease02() {
+            return !restricted;
+        }
 
         @Override
         public void write(LayoutWriter out) {
-            out.u8(TAG).put(asset).put(goods).i64(issuer);
+            out.u8(TAG).put(asset).put(new MarkedGoods(restricted, goods)).i64(issuer);
+        }
+    }
+
+    /**
+     * Pays back some or all of a payment that {@code from} got from {@code to}. The account that pays it back signs.
+     *
+     * @param sequence the number of the entry by which it was paid
+     */
+    record Return(long from, long to, long amount, PaymentId payment, long sequence, PaymentEvidence evidence)
+            implements Operation {
+        /** The longest reference of a transaction with a return. The rest of an entry's reference is for the payment's name. */
+        public static final int MAX_REFERENCE_BYTES = 80;
+
+        private static final int TAG = 17;
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(TAG).i64(from).i64(to).i64(amount).put(payment).i64(sequence).put(evidence);
         }
     }
 
@@ -134,6 +181,59 @@ public sealed interface Operation extends Encodable {
         @Override
         public void write(LayoutWriter out) {
             out.u8(TAG).put(hold);
+        }
+    }
+
+    /** An operation by which an issuer decides who holds its asset. The issuer signs, and no money moves. */
+    sealed interface IssuerControl extends Operation {
+        AssetId asset();
+    }
+
+    /** Says whether other members need the issuer's consent to open accounts. It changes nothing for those that are open. */
+    record SetRestricted(AssetId asset, boolean restricted) implements IssuerControl {
+        private static final int TAG = 12;
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(TAG).put(asset).flag(restricted);
+        }
+    }
+
+    /** Gives or withdraws consent to all of another member's accounts in the asset, present and future. */
+    record SetMemberConsent(AssetId asset, int member, Consent consent) implements IssuerControl {
+        private static final int TAG = 13;
+
+        public SetMemberConsent {
+            MalformedException.require(member >= 0 && member <= 0xffff, "a member's number is 0 to 65,535");
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(TAG).put(asset).u16(member).put(consent);
+        }
+    }
+
+    /** Withdraws consent to one account, which may then pay but not be paid, or gives it again. */
+    record SetAccountConsent(AssetId asset, long account, Consent consent) implements IssuerControl {
+        private static final int TAG = 14;
+
+        public SetAccountConsent {
+            MalformedException.require(consent != Consent.UNSET, "consent to an account is given or withdrawn");
+        }
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(TAG).put(asset).i64(account).put(consent);
+        }
+    }
+
+    /** Freezes or thaws the money in an account, whatever status the account's member has set. */
+    record SetIssuerFreeze(AssetId asset, long account, boolean frozen) implements IssuerControl {
+        private static final int TAG = 15;
+
+        @Override
+        public void write(LayoutWriter out) {
+            out.u8(TAG).put(asset).i64(account).flag(frozen);
         }
     }
 }

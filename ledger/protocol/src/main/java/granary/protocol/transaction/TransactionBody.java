@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param reference what every entry of this transaction carries to its account's feed and statement: see {@link References}
  * @param memo any bytes. They are signed and stored with the transaction, and go no further
  * @param claim a member's claim on payment keys, which is written as one more operation after the others
+ * @param ticket what this body shares with others of which only one may run. It is written in the claim's place
  */
 public record TransactionBody(
         int networkTag,
@@ -33,7 +34,8 @@ public record TransactionBody(
         List<Operation> operations,
         String reference,
         Bytes memo,
-        @Nullable Claim claim)
+        @Nullable Claim claim,
+        @Nullable Ticket ticket)
         implements Encodable {
     public static final int MAX_SIGNERS = 16;
     public static final int MAX_OPERATIONS = 32;
@@ -46,12 +48,32 @@ public record TransactionBody(
         MalformedException.require(
                 signers.size() == 1 || Set.copyOf(signers).size() == signers.size(), "a signer is named twice");
         MalformedException.require(
-                (claim != null || !operations.isEmpty()) && operations.size() <= MAX_OPERATIONS,
+                (claim != null || ticket != null || !operations.isEmpty()) && operations.size() <= MAX_OPERATIONS,
                 "a transaction has 1 to 32 operations");
         MalformedException.require(
                 claim == null || !operations.isEmpty() || origin == Origins.ofMember(claim.member()),
                 "a note's origin is the member that claims");
+        MalformedException.require(claim == null || ticket == null, "a transaction has a claim or a ticket, not both");
         References.require(reference);
+        for (int step = 0; step < operations.size(); step++) {
+            MalformedException.require(
+                    !(operations.get(step) instanceof Operation.Return)
+                            || References.bytesOf(reference).length <= Operation.Return.MAX_REFERENCE_BYTES,
+                    "a return's reference has at most 80 bytes");
+        }
+    }
+
+    /** Creates a body with no ticket. */
+    public TransactionBody(
+            int networkTag,
+            TransactionId id,
+            long origin,
+            List<PublicKey> signers,
+            List<Operation> operations,
+            String reference,
+            Bytes memo,
+            @Nullable Claim claim) {
+        this(networkTag, id, origin, signers, operations, reference, memo, claim, null);
     }
 
     /** Creates a body with no claim. */
@@ -102,28 +124,53 @@ public record TransactionBody(
         MalformedException.require(count > 0, "a transaction has 1 to 32 operations");
         List<Operation> operations = in.each(count - 1, Operation::read);
         Claim claim = in.peek() == Claim.TAG ? Claim.read(in) : null;
-        if (claim == null) {
+        Ticket ticket = claim == null && in.peek() == Ticket.TAG ? Ticket.read(in) : null;
+        if (claim == null && ticket == null) {
             operations = with(operations, Operation.read(in));
         }
         return new TransactionBody(
-                networkTag, id, origin, signers, operations, References.read(in), Bytes.wrap(in.raw(in.u16())), claim);
+                networkTag,
+                id,
+                origin,
+                signers,
+                operations,
+                References.read(in),
+                Bytes.wrap(in.raw(in.u16())),
+                claim,
+                ticket);
     }
 
     /** Whether this body has a claim and nothing else. */
     public boolean isNote() {
-        return operations.isEmpty();
+        return claim != null && operations.isEmpty();
+    }
+
+    /**
+     * Whether release 0.2 could parse this body. No other is well formed under a batch header of that release, so a
+     * batch that it found void stays void.
+     */
+    public boolean isOfRelease02() {
+        return claim == null && ticket == null && operations.stream().allMatch(Operation::isOfRelease02);
     }
 
     public TransactionBody withClaim(Claim other) {
-        return new TransactionBody(networkTag, id, origin, signers, operations, reference, memo, other);
+        return new TransactionBody(networkTag, id, origin, signers, operations, reference, memo, other, ticket);
+    }
+
+    public TransactionBody withTicket(@Nullable Ticket other) {
+        return new TransactionBody(networkTag, id, origin, signers, operations, reference, memo, claim, other);
+    }
+
+    public TransactionBody withId(TransactionId other) {
+        return new TransactionBody(networkTag, other, origin, signers, operations, reference, memo, claim, ticket);
     }
 
     public TransactionBody withReference(String other) {
-        return new TransactionBody(networkTag, id, origin, signers, operations, other, memo, claim);
+        return new TransactionBody(networkTag, id, origin, signers, operations, other, memo, claim, ticket);
     }
 
     public TransactionBody withMemo(Bytes other) {
-        return new TransactionBody(networkTag, id, origin, signers, operations, reference, other, claim);
+        return new TransactionBody(networkTag, id, origin, signers, operations, reference, other, claim, ticket);
     }
 
     /** The hash is also this body's leaf in the tree that a signer signs. */
@@ -135,9 +182,11 @@ public record TransactionBody(
     public void write(LayoutWriter out) {
         out.i32(networkTag).put(id).i64(origin);
         out.u8(signers.size()).each(signers);
-        out.u8(operations.size() + (claim == null ? 0 : 1)).each(operations);
+        out.u8(operations.size() + (claim == null && ticket == null ? 0 : 1)).each(operations);
         if (claim != null) {
             out.put(claim);
+        } else if (ticket != null) {
+            out.put(ticket);
         }
         References.write(out, reference);
         out.u16(memo.length()).raw(memo.array());

@@ -34,6 +34,11 @@ public record TransactionId(long high, long low) implements Encodable, Comparabl
         return high >>> 16;
     }
 
+    /** Returns the id with the same random bits at another time. */
+    public TransactionId withTime(long timeMillis) {
+        return new TransactionId(timeMillis << 16 | (high & 0xffff), low);
+    }
+
     /** The first ledger time at which this id may run. */
     public long opensMillis(Timing timing) {
         return timeMillis() - timing.idSkewMillis();

@@ -140,7 +140,7 @@ public final class BatchVerifier {
             for (var in = new LayoutReader(batch.array()); in.remaining() > 0; ) {
                 for (Transaction transaction : BatchBytes.parseNext(batch.array(), in)) {
                     MalformedException.require(
-                            header.hasEpoch() || transaction.body().claim() == null, "unknown operation");
+                            header.hasEpoch() || transaction.body().isOfRelease02(), "unknown operation");
                     work += BatchBytes.workOf(transaction);
                     keep.accept(transaction);
                     Fault fault = claims.add(transaction);

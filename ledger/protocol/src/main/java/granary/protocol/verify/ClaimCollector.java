@@ -9,6 +9,8 @@ import granary.protocol.crypto.SignatureClaim;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Signable;
 import granary.protocol.transaction.EncodedAuthorisation;
+import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.PaymentEvidence;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import java.util.ArrayList;
@@ -58,6 +60,14 @@ final class ClaimCollector {
                         root,
                         Objects.requireNonNull(body.claim()).memberKey(),
                         authorisations.get(i));
+            }
+        }
+        for (int step = 0; step < body.operations().size(); step++) {
+            if (body.operations().get(step) instanceof Operation.Return back) {
+                PaymentEvidence evidence = back.evidence();
+                evidence.witnesses()
+                        .forEach(witness -> claims.add(
+                                new SignatureClaim(witness.key(), evidence.attested(), witness.signature())));
             }
         }
         return null;

@@ -33,6 +33,7 @@ public final class Verifier {
     private final OutcomeVerifier outcomes;
     private final RegisterVerifier register;
     private final StatementVerifier statements;
+    private final ListVerifier lists;
     private final BatchVerifier batches;
 
     public Verifier(Epoch epoch, SignatureScheme scheme) {
@@ -56,6 +57,7 @@ public final class Verifier {
         outcomes = new OutcomeVerifier(new CommitteeVerifier(epoch, epoch.execution(), scheme), execution);
         register = new RegisterVerifier(execution);
         statements = new StatementVerifier(execution, register);
+        lists = new ListVerifier(new CommitteeVerifier(epoch, epoch.execution(), scheme), execution);
         batches = new BatchVerifier(epoch, scheme, code);
     }
 
@@ -179,6 +181,10 @@ public final class Verifier {
 
     public StatementVerifier statements() {
         return statements;
+    }
+
+    public ListVerifier lists() {
+        return lists;
     }
 
     public BatchVerifier batches() {

@@ -19,6 +19,10 @@ import granary.protocol.message.ClientMessage.FeedRequest;
 import granary.protocol.message.ClientMessage.Found;
 import granary.protocol.message.ClientMessage.KeyLogRequest;
 import granary.protocol.message.ClientMessage.KeyUses;
+import granary.protocol.message.ClientMessage.Leaves;
+import granary.protocol.message.ClientMessage.LeavesRequest;
+import granary.protocol.message.ClientMessage.ListRequest;
+import granary.protocol.message.ClientMessage.Listed;
 import granary.protocol.message.ClientMessage.Lookup;
 import granary.protocol.message.ClientMessage.NotIndexed;
 import granary.protocol.message.ClientMessage.Ordered;
@@ -26,6 +30,8 @@ import granary.protocol.message.ClientMessage.Outcomes;
 import granary.protocol.message.ClientMessage.Read;
 import granary.protocol.message.ClientMessage.Refusals;
 import granary.protocol.message.ClientMessage.RefusalsRequest;
+import granary.protocol.message.ClientMessage.Span;
+import granary.protocol.message.ClientMessage.SpanRequest;
 import granary.protocol.message.ClientMessage.Submit;
 import granary.protocol.message.ClientMessage.Watch;
 import granary.protocol.register.LeafRange;
@@ -40,6 +46,7 @@ import granary.protocol.state.RefusalQuery;
 import granary.protocol.state.Seal;
 import granary.protocol.statement.EntryChainPage;
 import granary.protocol.statement.EntryChainQuery;
+import granary.protocol.statement.EntrySpan;
 import granary.protocol.statement.FeedPage;
 import granary.protocol.transaction.TransactionKey;
 import granary.protocol.wire.generated.ClientProto.Client;
@@ -96,6 +103,13 @@ final class ClientWire {
                         .setRequest(request)
                         .setHead(pack(head))
                         .setPage(pack(page)));
+            case SpanRequest request -> out.setSpanRequest(ListWire.encode(request));
+            case Span(var request, var span) ->
+                out.setSpan(Client.Page.newBuilder().setRequest(request).setPage(pack(span)));
+            case ListRequest request -> out.setListRequest(ListWire.encode(request));
+            case Listed listed -> out.setListed(ListWire.encode(listed));
+            case LeavesRequest request -> out.setLeavesRequest(ListWire.encode(request));
+            case Leaves leaves -> out.setLeaves(ListWire.encode(leaves));
             case NotIndexed(var request) -> out.setNotIndexed(request);
             case RefusalsRequest(var request, var query) ->
                 out.setRefusalsRequest(
@@ -150,6 +164,12 @@ final class ClientWire {
                 new Chain(in.getChain().getRequest(), unpack(in.getChain().getPage(), EntryChainPage::read));
             case KEY_LOG_REQUEST -> decodeKeyLogRequest(in.getKeyLogRequest());
             case KEY_USES -> decodeKeyUses(in.getKeyUses());
+            case SPAN_REQUEST -> ListWire.decode(in.getSpanRequest());
+            case SPAN -> new Span(in.getSpan().getRequest(), unpack(in.getSpan().getPage(), EntrySpan::read));
+            case LIST_REQUEST -> ListWire.decode(in.getListRequest());
+            case LISTED -> ListWire.decode(in.getListed());
+            case LEAVES_REQUEST -> ListWire.decode(in.getLeavesRequest());
+            case LEAVES -> ListWire.decode(in.getLeaves());
             case NOT_INDEXED -> new NotIndexed(in.getNotIndexed());
             case REFUSALS_REQUEST ->
                 new RefusalsRequest(

@@ -22,8 +22,14 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.crypto.Ed25519;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.Signer;
+import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
+import granary.protocol.transaction.Consent;
+import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.verify.Fault;
@@ -97,6 +103,31 @@ class ClaimVerdictsTest {
     }
 
     @Test
+    void underAHeaderWithoutAnEpochSoIsAllThatAnIssuerDecides() {
+        var dollars = new AssetId(0, "USD");
+        var goods = new Goods.Currency("dollar", 2);
+        assertThat(batchVerdict(BatchHeader.NO_EPOCH, 1, doing(new Operation.DefineAsset(dollars, goods, 0, false))))
+                .isEqualTo("ok");
+        for (Operation operation : List.of(
+                new Operation.DefineAsset(dollars, goods, 0),
+                new Operation.SetRestricted(dollars, false),
+                new Operation.SetMemberConsent(dollars, 1, Consent.GIVEN),
+                new Operation.SetAccountConsent(dollars, 1, Consent.GIVEN),
+                new Operation.SetIssuerFreeze(dollars, 1, true))) {
+            assertThat(batchVerdict(BatchHeader.NO_EPOCH, 1, doing(operation))).isEqualTo("malformed");
+            assertThat(batchVerdict(0, 1, doing(operation))).isEqualTo("ok");
+        }
+    }
+
+    private static Transaction doing(Operation operation) {
+        Signer signer = Ed25519.SCHEME.signer(new byte[32]);
+        TransactionBody like = Samples.ALONE.body();
+        var body = new TransactionBody(
+                like.networkTag(), like.id(), 0, List.of(signer.publicKey()), List.of(operation), Bytes.EMPTY);
+        return Transaction.signAlone(Samples.GENESIS, body, signer);
+    }
+
+    @Test
     void aHeaderHasOneEncodingAndNoNegativeEpoch() {
         BatchHeader old = Samples.HEADER.header();
 
@@ -140,6 +171,18 @@ class ClaimVerdictsTest {
         assertThatThrownBy(() -> with(List.of(key, new PaymentKey(1, 3), key), 0))
                 .hasMessageContaining("twice");
         assertThatThrownBy(() -> with(List.of(key), 97)).hasMessageContaining("96 bytes");
+    }
+
+    @Test
+    void aClaimHasAtMostEightChargesWhichCostOnlyTheirOwnBytes() {
+        var charge = new Charge(1, 2, 3);
+        Claim most = claim(8).withCharges(Collections.nCopies(8, charge));
+
+        assertThat(LayoutReader.decode(most.encode(), Claim::read)).isEqualTo(most);
+        assertThat(most.encode()).hasSize(claim(8).encode().length + 8 * 24);
+        assertThatThrownBy(() -> CLAIM.withCharges(Collections.nCopies(9, charge)))
+                .hasMessageContaining("8 charges");
+        assertThatThrownBy(() -> new Charge(1, 2, -1)).isInstanceOf(MalformedException.class);
     }
 
     private static Claim with(List<PaymentKey> keys, int detailBytes) {

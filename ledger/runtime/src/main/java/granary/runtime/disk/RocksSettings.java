@@ -51,7 +51,9 @@ final class RocksSettings implements AutoCloseable {
                 .setAllowFAllocate(false)
                 .setMaxBgErrorResumeCount(0)
                 .setWriteBufferSize(staggered((large ? 64 : 8) * MIB))
-                .setMaxWriteBufferNumber(3)
+                // Writes stop when all buffers wait for a flush, and a holder of a small committee fills eight a
+                // second.
+                .setMaxWriteBufferNumber(large ? 3 : 12)
                 // Both column families flush together, or an old log could hold the only copy of a write and be lost
                 // unnoticed.
                 .setAtomicFlush(true)

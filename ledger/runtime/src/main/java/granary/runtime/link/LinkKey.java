@@ -53,10 +53,18 @@ record LinkKey(PrivateKey secret, X509Certificate certificate) {
         return key;
     }
 
+    static KeyPair newPair() {
+        try {
+            var generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            return generator.generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has this curve", e);
+        }
+    }
+
     private static LinkKey make(Signer signer, Hash network) throws GeneralSecurityException {
-        var generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(new ECGenParameterSpec("secp256r1"));
-        KeyPair pair = generator.generateKeyPair();
+        KeyPair pair = newPair();
         byte[] body = der(
                 SEQUENCE,
                 VERSION_3_SERIAL_1,

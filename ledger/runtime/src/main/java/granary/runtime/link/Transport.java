@@ -46,6 +46,11 @@ public final class Transport {
         var _ = OpenSsl.isAvailable();
     }
 
+    /** Computes the tables from which the JDK makes a key for TLS. */
+    public static void preloadKeyGenerator() {
+        var _ = LinkKey.newPair();
+    }
+
     public static EventLoopGroup eventLoops(String name, int threads) {
         return new MultiThreadIoEventLoopGroup(
                 threads,

@@ -10,6 +10,7 @@ import granary.protocol.certificate.SignedHeader;
 import granary.protocol.genesis.MemberId;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.genesis.Peer;
+import granary.protocol.message.ChainMessage;
 import granary.protocol.message.Message;
 import granary.protocol.message.StorageMessage.Acknowledged;
 import granary.protocol.message.StorageMessage.Forwarded;
@@ -19,6 +20,8 @@ import granary.protocol.message.StorageMessage.PiecesOffered;
 import granary.protocol.message.StorageMessage.SignAlone;
 import granary.protocol.message.StorageMessage.Store;
 import granary.protocol.verify.Fault;
+import granary.storage.store.BatchKey;
+import granary.storage.store.StorageTable;
 import granary.testbed.sim.Observer;
 import granary.testbed.sim.ScriptedMachine;
 import granary.testbed.sim.SimMonitor;
@@ -35,6 +38,35 @@ class HoldingTest {
     private final StorageLayer layer = new StorageLayer(StorageLayer.SMALL, 0);
     private final SimNode holder = layer.node(1);
     private final HandCut batch = HandCut.of(layer, 0);
+
+    @Test
+    void aNewLifeSyncsThePiecesThatItFindsBeforeItSaysAnythingToAnOrderer() {
+        var found = new ArrayList<HandCut>();
+        var durableWhenSpeaking = new ArrayList<Boolean>();
+        layer.world.observe(new Observer() {
+            @Override
+            public void sent(SimProcess from, Collection<? extends Peer> to, Message message) {
+                if (from.equals(holder) && (message instanceof ChainMessage || message instanceof Acknowledged)) {
+                    found.forEach(cut -> durableWhenSpeaking.add(layer.hasOnDisk(holder, cut.pieceOf(holder))));
+                    found.clear();
+                }
+            }
+        });
+        for (int crash = 0; crash < 60; crash++) {
+            HandCut cut = HandCut.of(layer, 0);
+            byte[] key = StorageTable.PIECES.key(BatchKey.of(cut.header()));
+            cut.sendTo(List.of(holder));
+            layer.world.runUntil(() -> holder.disk().inspect().get(key) != null);
+            holder.crash();
+            if (holder.disk().inspect().get(key) != null && !holder.disk().hasDurableKey(key)) {
+                found.add(cut);
+            }
+            holder.start();
+            layer.world.runFor(1000);
+        }
+
+        assertThat(durableWhenSpeaking).isNotEmpty().containsOnly(true);
+    }
 
     @Test
     void aPieceIsDurableBeforeItsSignatureLeavesHoweverOftenItIsSent() {

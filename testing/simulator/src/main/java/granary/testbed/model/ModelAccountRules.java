@@ -3,6 +3,7 @@ package granary.testbed.model;
 import granary.protocol.crypto.Hash;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
+import granary.protocol.register.AssetConsents;
 import granary.protocol.register.Catalogue;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
@@ -12,6 +13,7 @@ import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation;
 import java.math.BigInteger;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Opening accounts, changing their status and keys, and making one the issuer of an asset. */
@@ -31,7 +33,12 @@ record ModelAccountRules(ModelParameters charter, ModelTransaction attempt, Mode
                 member,
                 Stream.concat(catalogue.assets().stream(), Stream.of(define.asset()))
                         .toList()));
-        attempt.put(new Asset(define.asset(), define.goods(), issuer.number(), BigInteger.ZERO));
+        attempt.put(new Asset(
+                define.asset(),
+                define.goods(),
+                issuer.number(),
+                BigInteger.ZERO,
+                new AssetConsents(define.restricted(), new TreeMap<>())));
         attempt.put(changed(issuer, issuer.status(), true, issuer.keys()));
     }
 
@@ -42,6 +49,7 @@ record ModelAccountRules(ModelParameters charter, ModelTransaction attempt, Mode
         ModelRefusal.unless(attempt.find(new RecordKey.OfAsset(open.asset())).isPresent(), Outcome.UNKNOWN_ASSET);
         ModelRefusal.unless(consent.ofMember(member), Outcome.MISSING_SIGNER);
         ModelRefusal.unless(attempt.find(new RecordKey.OfAccount(number)).isEmpty(), Outcome.ALREADY_EXISTS);
+        new ModelIssuerRules(attempt, consent).checkOpening(open.asset(), member);
         ModelRefusal.unless(
                 attempt.book(member).accounts() < charter.limits().get(member).accounts(), Outcome.REGISTER_FULL);
 
@@ -95,6 +103,7 @@ record ModelAccountRules(ModelParameters charter, ModelTransaction attempt, Mode
                 keys,
                 account.balance(),
                 account.held(),
-                account.entries());
+                account.entries(),
+                account.issuerFlags());
     }
 }

@@ -41,6 +41,7 @@ record ModelHoldRules(ModelParameters charter, ModelTransaction attempt, ModelSi
         Account payee = attempt.account(terms.to());
         ModelRefusal.unless(consent.ofAccount(terms.poster()), Outcome.MISSING_SIGNER);
         ModelRefusal.unlessOpen(attempt.account(terms.poster()), payee);
+        ModelIssuerRules.checkThawed(attempt.account(terms.from()), payee);
         ModelRefusal.unless(post.amount() <= hold.remaining(), Outcome.INSUFFICIENT_FUNDS);
         ModelMoneyRules.checkRoom(payee, post.amount());
 

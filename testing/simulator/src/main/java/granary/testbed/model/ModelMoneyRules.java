@@ -25,6 +25,8 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         ModelRefusal.unless(payer.asset().equals(payee.asset()), Outcome.WRONG_ASSET);
         ModelRefusal.unless(consent.ofAccount(from), Outcome.MISSING_SIGNER);
         ModelRefusal.unlessOpen(payer, payee);
+        ModelIssuerRules.checkThawed(payer, payee);
+        new ModelIssuerRules(attempt, consent).checkConsent(payee);
         ModelRefusal.unless(payer.balance() >= amount, Outcome.INSUFFICIENT_FUNDS);
         checkRoom(payee, amount);
     }
@@ -37,6 +39,8 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         Asset asset = governed(issue.asset(), issue.to(), issue.amount());
         Account holder = attempt.account(issue.to());
         ModelRefusal.unlessOpen(attempt.account(asset.issuer()), holder);
+        ModelIssuerRules.checkThawed(holder);
+        new ModelIssuerRules(attempt, consent).checkConsent(holder);
         checkRoom(holder, issue.amount());
         change(asset, holder, Entry.Kind.ISSUE, issue.amount());
     }
@@ -46,6 +50,7 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
         Account holder = attempt.account(redeem.from());
         ModelRefusal.unless(consent.ofAccount(holder.number()), Outcome.MISSING_SIGNER);
         ModelRefusal.unlessOpen(attempt.account(asset.issuer()), holder);
+        ModelIssuerRules.checkThawed(holder);
         ModelRefusal.unless(holder.balance() >= redeem.amount(), Outcome.INSUFFICIENT_FUNDS);
         change(asset, holder, Entry.Kind.REDEEM, -redeem.amount());
     }
@@ -60,8 +65,7 @@ record ModelMoneyRules(ModelTransaction attempt, ModelSigners consent) {
     }
 
     private void change(Asset asset, Account holder, Entry.Kind kind, long amount) {
-        attempt.put(new Asset(
-                asset.id(), asset.goods(), asset.issuer(), asset.issued().add(BigInteger.valueOf(amount))));
+        attempt.put(asset.withIssued(asset.issued().add(BigInteger.valueOf(amount))));
         attempt.enter(holder, kind, asset.issuer(), amount, 0);
     }
 }

@@ -1,6 +1,7 @@
 package granary.testbed.model;
 
 import granary.protocol.genesis.Terms;
+import granary.protocol.keys.Charge;
 import granary.protocol.keys.Claim;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
@@ -9,6 +10,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.Operation;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
@@ -27,6 +29,7 @@ public final class ModelRules {
     private final ModelState records;
     private ModelClaimRules claims;
     private int membersWithBooks;
+    private long epoch;
     private final Map<UsedId, TransactionKey> usedIds = new HashMap<>();
 
     private record UsedId(long origin, TransactionId id) {}
@@ -40,6 +43,7 @@ public final class ModelRules {
 
     /** The next block opens an epoch with these terms. */
     public void amend(Terms terms) {
+        epoch++;
         charter = charter.under(terms);
         claims = new ModelClaimRules(charter, records);
     }
@@ -73,8 +77,12 @@ public final class ModelRules {
                 .forEach(hold -> sweep(hold, moment));
     }
 
-    /** Every block ends with this: each member keeps only the holds that ended last. */
+    /** Every block ends with this: lapsed tickets and the oldest returns go, and each member keeps only the holds that ended last. */
     public void forgetEndedHolds(ModelBlockTime moment) {
+        var tickets = new ModelTicketRules(charter, records);
+        tickets.forgetLapsed(moment);
+        var returns = new ModelReturnRules(charter, records);
+        returns.forgetOldest(moment.height());
         Map<Integer, List<Hold>> ended = records.holds().stream()
                 .filter(hold -> hold.state() != Hold.State.ACTIVE)
                 .collect(Collectors.groupingBy(hold -> ((Account) records.latest(
@@ -82,7 +90,10 @@ public final class ModelRules {
                                 .orElseThrow())
                         .member()));
         ended.forEach((member, own) -> {
-            int surplus = own.size() - charter.limits().get(member).holds();
+            long surplus = own.size()
+                    + tickets.countOf(member)
+                    + returns.countOf(member)
+                    - charter.limits().get(member).holds();
             if (surplus > 0) {
                 own.stream()
                         .sorted(Comparator.comparingLong(Hold::endedMillis).thenComparing(Hold::id))
@@ -115,6 +126,16 @@ public final class ModelRules {
         try {
             checkOrigin(body.origin(), consent);
             ModelRefusal.unless(usedIds.putIfAbsent(new UsedId(key.origin(), key.id()), key) == null, Outcome.CONFLICT);
+            Ticket ticket = body.ticket();
+            if (ticket != null) {
+                new ModelTicketRules(charter, records).use(ticket, key, consent, moment);
+            }
+            Claim claim = body.claim();
+            if (claim != null) {
+                for (Charge charge : claim.charges()) {
+                    ModelCounterRules.charge(claim.member(), charge, attempt, moment);
+                }
+            }
             for (int step = 0; step < body.operations().size(); step++) {
                 attempt.beginStep(step);
                 apply(body.operations().get(step), attempt, consent);
@@ -142,6 +163,7 @@ public final class ModelRules {
         var holds = new ModelHoldRules(charter, attempt, consent);
         switch (operation) {
             case Operation.Transfer transfer -> money.transfer(transfer);
+            case Operation.Return back -> new ModelReturnRules(charter, records).giveBack(back, epoch, attempt, money);
             case Operation.Issue issue -> money.issue(issue);
             case Operation.Redeem redeem -> money.redeem(redeem);
             case Operation.DefineAsset define -> accounts.define(define);
@@ -151,6 +173,8 @@ public final class ModelRules {
             case Operation.PlaceHold terms -> holds.place(terms);
             case Operation.PostHold post -> holds.post(post);
             case Operation.ReleaseHold release -> holds.release(release);
+            case Operation.IssuerControl control ->
+                new ModelIssuerRules(attempt, consent).control(control, charter.members());
         }
     }
 

@@ -5,6 +5,8 @@ import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.register.ReturnedPayment;
+import granary.protocol.register.TicketUse;
 import granary.protocol.state.Entry;
 import granary.protocol.transaction.HoldId;
 import java.util.ArrayList;
@@ -22,6 +24,8 @@ import java.util.TreeMap;
 public final class ModelState {
     private final Map<RecordKey, NavigableMap<Long, Optional<RegisterRecord>>> versions = new LinkedHashMap<>();
     private final Map<HoldId, Hold> holds = new LinkedHashMap<>();
+    private final Map<RecordKey, TicketUse> tickets = new LinkedHashMap<>();
+    private final Map<RecordKey, ReturnedPayment> returns = new LinkedHashMap<>();
     private final Map<Integer, List<Entry>> feeds = new HashMap<>();
     private final Map<Long, List<Entry>> chains = new HashMap<>();
     private final Map<Long, List<Entry>> blocks = new HashMap<>();
@@ -73,12 +77,26 @@ public final class ModelState {
         write(record.key(), Optional.of(record), height);
         if (record instanceof Hold hold) {
             holds.put(hold.id(), hold);
+        } else if (record instanceof TicketUse use) {
+            tickets.put(use.key(), use);
+        } else if (record instanceof ReturnedPayment payment) {
+            returns.put(payment.key(), payment);
         }
     }
 
     void remove(Hold hold, long height) {
         write(hold.key(), Optional.empty(), height);
         holds.remove(hold.id());
+    }
+
+    void remove(TicketUse use, long height) {
+        write(use.key(), Optional.empty(), height);
+        tickets.remove(use.key());
+    }
+
+    void remove(ReturnedPayment payment, long height) {
+        write(payment.key(), Optional.empty(), height);
+        returns.remove(payment.key());
     }
 
     void add(Entry entry) {
@@ -89,6 +107,14 @@ public final class ModelState {
 
     void add(RecordKey.OfKeyLog log, KeyUse use) {
         keyLogs.computeIfAbsent(log, _ -> new ArrayList<>()).add(use);
+    }
+
+    Collection<TicketUse> tickets() {
+        return tickets.values();
+    }
+
+    Collection<ReturnedPayment> returns() {
+        return returns.values();
     }
 
     Collection<Hold> holds() {

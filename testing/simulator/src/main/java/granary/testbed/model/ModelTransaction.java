@@ -7,6 +7,7 @@ import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
+import granary.protocol.transaction.PaymentId;
 import granary.protocol.transaction.TransactionKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ final class ModelTransaction {
     private final Map<RecordKey, RegisterRecord> changed = new LinkedHashMap<>();
     private final List<Entry> entries = new ArrayList<>();
     private int step;
+    private String referenceOfStep = "";
 
     ModelTransaction(
             ModelState records, ModelBlockTime moment, int position, TransactionKey transaction, String reference) {
@@ -37,6 +39,12 @@ final class ModelTransaction {
 
     void beginStep(int next) {
         step = next;
+        referenceOfStep = reference;
+    }
+
+    /** The entries of this step are those of a return. */
+    void linkTo(PaymentId payment) {
+        referenceOfStep = payment + (reference.isEmpty() ? "" : " ") + reference;
     }
 
     int step() {
@@ -102,7 +110,7 @@ final class ModelTransaction {
                 heldAmount,
                 Math.addExact(account.balance(), amount),
                 Math.addExact(account.held(), heldAmount),
-                reference);
+                referenceOfStep);
         entries.add(entry);
         put(new MemberBook(book.member(), book.entries() + 1, book.accounts(), book.holds(), book.highestAccount()));
         put(new Account(
@@ -114,7 +122,8 @@ final class ModelTransaction {
                 account.keys(),
                 entry.balance(),
                 entry.held(),
-                entry.hash()));
+                entry.hash(),
+                account.issuerFlags()));
     }
 
     void commit() {

@@ -98,7 +98,7 @@ public final class TestGenesis {
         memberCount = capacity.reservations().size();
         this.scheme = scheme;
         accounts = OpeningAccounts.of(
-                List.of(new Operation.DefineAsset(ASSET, new Goods.Currency("UNIT", 0), 0)),
+                List.of(new Operation.DefineAsset(ASSET, new Goods.Currency("UNIT", 0), 0, false)),
                 IntStream.range(0, balances.size())
                         .mapToObj(account -> new OpeningAccounts.Opening(
                                 account,

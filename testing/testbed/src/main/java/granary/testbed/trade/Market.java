@@ -46,6 +46,7 @@ public final class Market {
             subjects.addAll(
                     switch (operations.get(step)) {
                         case Operation.Transfer transfer -> List.of(key(transfer.from()), key(transfer.to()));
+                        case Operation.Return back -> List.of(key(back.from()), key(back.to()));
                         case Operation.DefineAsset define ->
                             List.of(new RecordKey.OfAsset(define.asset()), key(define.issuer()));
                         case Operation.Issue issue -> List.of(new RecordKey.OfAsset(issue.asset()), key(issue.to()));
@@ -58,6 +59,9 @@ public final class Market {
                             List.of(new RecordKey.OfHold(HoldId.of(transaction.key(), step)), key(terms.from()));
                         case Operation.PostHold post -> List.of(new RecordKey.OfHold(post.hold()));
                         case Operation.ReleaseHold release -> List.of(new RecordKey.OfHold(release.hold()));
+                        case Operation.SetAccountConsent set -> List.of(key(set.account()));
+                        case Operation.SetIssuerFreeze set -> List.of(key(set.account()));
+                        case Operation.IssuerControl control -> List.of(new RecordKey.OfAsset(control.asset()));
                     });
         }
         return List.copyOf(subjects);

@@ -5,6 +5,7 @@ import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Operation;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ final class PlausibleOperations {
         for (int holders = 0; holders < 3; holders++) {
             long holder = open(asset, steps);
             steps.add(new Operation.Issue(asset, holder, random.nextLong(1, 1_000_000)));
+            if (random.nextInt(3) == 0) {
+                steps.addAll(stopAndLift(asset, holder));
+            }
         }
         return steps;
     }
@@ -156,6 +160,15 @@ final class PlausibleOperations {
 
     AssetId newAssetId(long issuer) {
         return new AssetId(Math.floorMod(issuer, members), "T" + newNumber());
+    }
+
+    /** The two overlap, so lifting one must leave the other. */
+    private static List<Operation> stopAndLift(AssetId asset, long holder) {
+        return List.of(
+                new Operation.SetAccountConsent(asset, holder, Consent.WITHDRAWN),
+                new Operation.SetIssuerFreeze(asset, holder, true),
+                new Operation.SetAccountConsent(asset, holder, Consent.GIVEN),
+                new Operation.SetIssuerFreeze(asset, holder, false));
     }
 
     private long open(AssetId asset, List<Operation> steps) {

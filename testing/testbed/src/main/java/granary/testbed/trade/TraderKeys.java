@@ -77,7 +77,9 @@ public final class TraderKeys {
                 both(List.of(ofMember(define.asset().member())), ofAccount(define.issuer()));
             case Operation.Issue issue -> ofIssuer(issue.asset());
             case Operation.Redeem redeem -> both(ofIssuer(redeem.asset()), ofAccount(redeem.from()));
-            case Operation.OpenAccount open -> both(ofManager(open.account()), of(open.keys()));
+            case Operation.OpenAccount open ->
+                both(both(ofManager(open.account()), of(open.keys())), perhapsConsent(open));
+            case Operation.Return back -> ofAccount(back.from());
             case Operation.SetStatus set -> ofManager(set.account());
             case Operation.Rekey rekey -> both(ofAccount(rekey.account()), perhapsManager(rekey.account()));
             case Operation.PlaceHold terms -> both(ofAccount(terms.from()), perhapsManager(terms.from()));
@@ -87,11 +89,19 @@ public final class TraderKeys {
                         .orElse(List.of());
             case Operation.ReleaseHold release ->
                 market.hold(release.hold()).map(hold -> toRelease(hold.terms())).orElse(List.of());
+            case Operation.IssuerControl control -> ofIssuer(control.asset());
         };
     }
 
     private List<Signer> toRelease(Operation.PlaceHold terms) {
         return both(ofAccount(random.nextInt(4) > 0 ? terms.releaser() : terms.to()), perhapsManager(terms.from()));
+    }
+
+    private List<Signer> perhapsConsent(Operation.OpenAccount open) {
+        boolean restricted = market.asset(open.asset())
+                .filter(asset -> asset.consents().restricted())
+                .isPresent();
+        return restricted && random.nextBoolean() ? ofIssuer(open.asset()) : List.of();
     }
 
     private List<Signer> perhapsManager(long account) {

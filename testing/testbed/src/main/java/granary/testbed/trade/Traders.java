@@ -27,6 +27,7 @@ public final class Traders {
     private final RandomGenerator random;
     private final PlausibleOperations deals;
     private final RandomOperations blunders;
+    private final IssuerDecisions decisions;
 
     /** The accounts that they open are numbered above {@code firstNumber}, and belong to the first {@code managers} members. */
     public Traders(
@@ -37,6 +38,7 @@ public final class Traders {
         this.random = random;
         deals = new PlausibleOperations(genesis.members().size(), managers, market, keys, random, firstNumber);
         blunders = new RandomOperations(market, keys, deals, random);
+        decisions = new IssuerDecisions(genesis.members().size(), market, keys, deals, random);
     }
 
     /** One transaction, or several that race. */
@@ -65,7 +67,7 @@ public final class Traders {
     /** More assets than one member may have, as fast as they can be defined. */
     public List<Transaction> hoard(long issuer, long nowMillis) {
         return Stream.generate(() -> Stream.<Operation>generate(() -> new Operation.DefineAsset(
-                                deals.newAssetId(issuer), new Goods.Currency("Scrip", 0), issuer))
+                                deals.newAssetId(issuer), new Goods.Currency("Scrip", 0), issuer, false))
                         .limit(TransactionBody.MAX_OPERATIONS)
                         .toList())
                 .limit(Catalogue.MAX_ASSETS / TransactionBody.MAX_OPERATIONS + 2)
@@ -75,7 +77,7 @@ public final class Traders {
     }
 
     private List<Operation> operations(long nowMillis) {
-        return switch (random.nextInt(25)) {
+        return switch (random.nextInt(28)) {
             case 0 -> deals.newAsset();
             case 1 -> deals.newAccount();
             case 2, 3, 4, 5 -> deals.trade();
@@ -88,6 +90,7 @@ public final class Traders {
             case 19 ->
                 Stream.concat(deals.trade().stream(), Stream.of(blunders.draw(nowMillis)))
                         .toList();
+            case 20, 21, 22 -> decisions.draw();
             default -> List.of(blunders.draw(nowMillis));
         };
     }

@@ -168,7 +168,7 @@ public final class MultiHostTrial {
         NodeFiles files = networkFolder.files(node);
         KeyFile.create(files.keyFile(), nodeKeys.nodeSeed(node));
         files.create(genesis, node);
-        networkFolder.configure(node, sharedMachine, IndexMode.OFF);
+        networkFolder.configure(node, sharedMachine, IndexMode.suggestedFor(node, genesis));
     }
 
     private TrialHost hostOf(NodeId node) {

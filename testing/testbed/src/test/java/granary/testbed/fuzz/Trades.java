@@ -18,10 +18,13 @@ import granary.protocol.genesis.GenesisFile;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
+import granary.protocol.register.DailyCounters;
 import granary.protocol.register.Hold;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.ReturnedPayment;
+import granary.protocol.register.TicketUse;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Authorisation;
 import granary.protocol.transaction.HoldId;
@@ -129,7 +132,13 @@ final class Trades {
                     surplus.merge(
                             account.asset(), BigInteger.valueOf(account.balance() + account.held()), BigInteger::add);
                 case Asset asset -> surplus.merge(asset.id(), asset.issued().negate(), BigInteger::add);
-                case Hold _, MemberBook _, Catalogue _, KeyLogHead _ -> {}
+                case Hold _,
+                        MemberBook _,
+                        Catalogue _,
+                        DailyCounters _,
+                        KeyLogHead _,
+                        TicketUse _,
+                        ReturnedPayment _ -> {}
             }
         });
         assertThat(surplus.values()).containsOnly(BigInteger.ZERO);

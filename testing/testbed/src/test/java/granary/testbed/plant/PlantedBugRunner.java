@@ -69,6 +69,9 @@ final class PlantedBugRunner {
         if (listener.getSummary().getTestsFoundCount() == 0) {
             throw new IllegalStateException("there is no test " + test);
         }
+        listener.getSummary()
+                .getFailures()
+                .forEach(failure -> System.err.println(test + ": " + failure.getException()));
         return listener.getSummary().getTotalFailureCount() > 0;
     }
 

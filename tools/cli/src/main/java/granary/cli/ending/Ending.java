@@ -5,6 +5,7 @@ import granary.backoffice.iso20022.StatusReport;
 import granary.backoffice.runs.RunTally;
 import granary.cli.terminal.ExitCode;
 import granary.client.answer.Answer;
+import granary.client.trade.DraftOutcome;
 
 /** How a {@link RepeatableCommand} ends. No ending says that nothing was sent, and none says "refused" without the ledger's answer. */
 public final class Ending {
@@ -31,6 +32,10 @@ public final class Ending {
     /** Refuses a request that can be met only while its name has not paid. */
     public static Ending tooLateAfter(Answer.Settled payment) {
         return REFUSED;
+    }
+
+    public static Ending of(DraftOutcome draft) {
+        return of(draft.isVoid() || draft instanceof DraftOutcome.Ran, !draft.isVoid());
     }
 
     public static Ending of(RunTally run) {

@@ -191,7 +191,15 @@ public final class ClientSession implements AutoCloseable {
                 ledger.genesis(),
                 () -> presentEpoch(deadline),
                 key -> proven(deadline, (client, left) -> client.record(key, left))
-                        .proof());
+                        .proof(),
+                (account, sequence) -> {
+                    // Only some executors keep the index, so all are dialled.
+                    var _ = client();
+                    return proven(
+                                    deadline,
+                                    (client, left) -> client.feed(account.member(), sequence, Duration.ZERO, left))
+                            .first();
+                });
     }
 
     /**

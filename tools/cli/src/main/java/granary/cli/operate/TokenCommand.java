@@ -13,6 +13,7 @@ import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.gateway.GatewayConfig;
 import granary.gateway.GatewayData;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.IssuedToken;
 import granary.gateway.access.Permission;
 import granary.gateway.access.Revocations;
@@ -41,24 +42,36 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The {@code gateway token} commands create, list and revoke the gateway's API tokens. */
+/** The {@code gateway token} commands create, list, show and revoke the gateway's API tokens. */
 @Command(
         name = "token",
         description =
                 "Make, list and revoke the gateway's tokens. A gateway that runs in this folder heeds a change at once.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {TokenCommand.CreateToken.class, TokenCommand.ListTokens.class, TokenCommand.RevokeToken.class})
+        subcommands = {
+            TokenCommand.CreateToken.class,
+            TokenCommand.ListTokens.class,
+            TokenCommand.ShowToken.class,
+            TokenCommand.RevokeToken.class
+        })
 final class TokenCommand extends BaseCommand {
+
+    private static ObjectNode shown(IssuedToken token) {
+        return token.toJson().put("may", token.grant().shortName());
+    }
 
     @Command(name = "create", description = "Make a token, and print it. It cannot be shown again.")
     static final class CreateToken extends BaseCommand implements Callable<Integer> {
-        private static final Pattern CEILING = Pattern.compile("([^=]+)=([0-9]{1,19}(\\.[0-9]{1,9})?)");
+        private static final Pattern LIMIT = Pattern.compile("([^=]+)=([0-9]{1,19}(\\.[0-9]{1,9})?)");
 
         @Parameters(paramLabel = "NAME", description = "Its caller's name in the access log, such as payroll.")
         String name = "";
@@ -66,9 +79,13 @@ final class TokenCommand extends BaseCommand {
         @Option(
                 names = "--may",
                 paramLabel = "RIGHT",
+                split = ",",
+                defaultValue = "read",
                 description =
-                        "read (the default); send, which adds sending what others have signed; route, which adds paying by your routes; or sign.")
-        Permission right = Permission.READ;
+                        "Any of: read (the default); send (what others have signed); route (pay by your routes); pay;"
+                                + " open (and close accounts); freeze (and thaw); issue (define, issue and redeem); rekey. Each"
+                                + " from route on includes read and send. sign is all of them, or route and pay for a token with limits.")
+        List<Permission> rights = new ArrayList<>();
 
         @Option(
                 names = "--accounts",
@@ -85,17 +102,29 @@ final class TokenCommand extends BaseCommand {
                         + " a token with ceilings moves no other.")
         List<String> ceilings = new ArrayList<>();
 
+        @Option(
+                names = "--daily",
+                paramLabel = "ASSET=AMOUNT",
+                description = "The most that it may move in a day, from 00:00 UTC, through all your gateways together."
+                        + " Repeat it for each asset: a token with daily limits moves no other.")
+        List<String> daily = new ArrayList<>();
+
         @Option(names = "--expires", paramLabel = "TIME", description = "When it ends, " + TimeArgument.FORMS + ".")
         @Nullable
         String expires;
 
         @Override
         public Integer call() {
-            if (right == Permission.NONE || (!right.includes(Permission.ROUTE) && !ceilings.isEmpty())) {
-                throw new SetupException(
-                        "--may is read, send, route or sign, and --ceiling goes only with route and sign");
+            if (rights.isEmpty() || rights.contains(Permission.NONE)) {
+                throw new SetupException("--may takes read, send, route, pay, open, freeze, issue, rekey or sign");
             }
-            var grant = new TokenGrant(right, accounts(), ceilings());
+            var grant = new TokenGrant(
+                    Set.copyOf(rights), accounts(), amounts("--ceiling", ceilings), amounts("--daily", daily));
+            if (!(ceilings.isEmpty() && daily.isEmpty())
+                    && Stream.of(Permission.ROUTE, Permission.PAY, Permission.ISSUE)
+                            .noneMatch(grant::may)) {
+                throw new SetupException("--ceiling and --daily go only with route, pay, issue and sign");
+            }
             Optional<Instant> end =
                     Optional.ofNullable(expires).map(time -> TimeArgument.ahead(time, System.currentTimeMillis()));
             GatewayConfig config = GatewayConfig.of(common.dir());
@@ -114,41 +143,42 @@ final class TokenCommand extends BaseCommand {
             return accounts == null ? Set.of() : Set.copyOf(accounts);
         }
 
-        private Map<AssetId, BigDecimal> ceilings() {
+        private static Map<AssetId, BigDecimal> amounts(String option, List<String> limits) {
             var byAsset = new HashMap<AssetId, BigDecimal>();
-            for (String ceiling : ceilings) {
-                Matcher parts = CEILING.matcher(ceiling);
+            for (String limit : limits) {
+                Matcher parts = LIMIT.matcher(limit);
                 if (!parts.matches()) {
                     throw new SetupException(
-                            "--ceiling is written like USD@41=5000.00, and not " + SafeText.quoted(ceiling));
+                            option + " is written like USD@41=5000.00, and not " + SafeText.quoted(limit));
                 }
                 if (byAsset.put(AssetId.parse(parts.group(1)), new BigDecimal(parts.group(2))) != null) {
-                    throw new SetupException("--ceiling is given twice for " + parts.group(1));
+                    throw new SetupException(option + " is given twice for " + parts.group(1));
                 }
             }
             return byAsset;
         }
     }
 
-    @Command(name = "list", description = "Show every token that was made, with its limits.")
+    @Command(name = "list", description = "Show every token that was made, with its rights and limits.")
     static final class ListTokens extends BaseCommand implements Callable<Integer> {
 
         @Override
         public Integer call() {
             GatewayConfig config = GatewayConfig.of(common.dir());
             List<IssuedToken> tokens = GatewayData.tokens(config).all();
-            var table = new TextTable().row("NAME", "MAY", "ACCOUNTS", "CEILINGS", "STATE");
+            var table = new TextTable().row("NAME", "MAY", "ACCOUNTS", "CEILINGS", "DAILY", "STATE");
             for (IssuedToken token : tokens) {
                 TokenGrant grant = token.grant();
                 table.row(
                         token.name(),
-                        grant.right(),
+                        Permission.listed(grant.rights(), ","),
                         listed(new TreeSet<>(grant.accounts()), "all"),
                         listed(new TreeMap<>(grant.ceilings()).entrySet(), "none"),
+                        listed(new TreeMap<>(grant.daily()).entrySet(), "none"),
                         stateOf(token));
             }
             common.print(
-                    Map.of("tokens", tokens.stream().map(IssuedToken::toJson).toList()),
+                    Map.of("tokens", tokens.stream().map(TokenCommand::shown).toList()),
                     table + "\n\nThe operator's own token, which has no limits, is in " + config.tokenFile() + ".");
             return ExitCode.DONE;
         }
@@ -165,6 +195,36 @@ final class TokenCommand extends BaseCommand {
                     .map(time -> "revoked " + time)
                     .or(() -> token.expires().map(time -> ends + time))
                     .orElse("valid");
+        }
+    }
+
+    @Command(name = "show", description = "Ask the ledger what a token has used of its daily limits, and what is left.")
+    static final class ShowToken extends BaseCommand implements Callable<Integer> {
+
+        @Parameters(paramLabel = "NAME", description = "The token's name.")
+        String name = "";
+
+        @Mixin
+        TimeoutOption timeout;
+
+        @Override
+        public Integer call() {
+            IssuedToken token =
+                    GatewayData.tokens(GatewayConfig.of(common.dir())).named(name);
+            ArrayNode today;
+            try (LedgerAccess ledger = LedgerAccess.open(common.dir());
+                    var session = new ClientSession(ledger, ledger.defaultMember())) {
+                today = new DailyLimits(token.sha256(), token.grant().daily())
+                        .standing(ledger.defaultMember(), session.proofBundle(timeout.deadline()), _ -> true);
+            }
+            var table = new TextTable().row("ASSET", "LIMIT", "USED", "LEFT", "RESETS");
+            today.forEach(each -> table.row(Stream.of("asset", "limit", "used", "left", "resets")
+                    .map(field -> each.get(field).stringValue())
+                    .toArray()));
+            common.print(
+                    shown(token).set("today", today),
+                    today.isEmpty() ? "The token '" + name + "' has no daily limits." : table.toString());
+            return ExitCode.DONE;
         }
     }
 
@@ -189,7 +249,7 @@ final class TokenCommand extends BaseCommand {
                 left = note(revoked);
             } catch (TradeException e) {
                 common.print(
-                        revoked.toJson().put("everywhere", false),
+                        shown(revoked).put("everywhere", false),
                         ("The token '%s' is %s in this folder, and %s. Other gateways may still serve it, until this"
                                         + " folder's gateway has told the ledger, or you have run this again.")
                                 .formatted(
@@ -202,7 +262,7 @@ final class TokenCommand extends BaseCommand {
                 common.progress("The ledger has the revocation. Waiting until no gateway can have missed it.");
                 Thread.sleep(left);
             }
-            common.print(revoked.toJson().put("everywhere", true), "The token '" + name + "' is revoked.");
+            common.print(shown(revoked).put("everywhere", true), "The token '" + name + "' is revoked.");
             return ExitCode.DONE;
         }
 

@@ -76,7 +76,8 @@ final class PaymentInitiationRun {
 
     private PaymentInitiation read() {
         try (var in = Files.newInputStream(options.file)) {
-            return Pain001.read(in.readNBytes(Pain001.MAX_BYTES + 1));
+            Pain001.requireLength(Files.size(options.file));
+            return Pain001.read(in, _ -> {});
         } catch (MalformedException e) {
             throw new SetupException(options.file + ": " + e.getMessage(), e);
         } catch (IOException e) {
@@ -114,7 +115,10 @@ final class PaymentInitiationRun {
         lines.replaceAll(line -> PrintableText.of(line, MAX_LINE_CHARS));
         String words = String.join("\n", lines);
         ResultFile.write(
-                options.reportFile, out -> out.write(Pain002.write(report, System.currentTimeMillis())), json, words);
+                options.reportFile,
+                out -> Pain002.of(report, System.currentTimeMillis()).writeTo(out),
+                json,
+                words);
         common.print(json, words);
     }
 

@@ -12,7 +12,6 @@ import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.crypto.Signer;
 import granary.protocol.register.Account;
-import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -48,8 +47,9 @@ final class RowValidator {
     /** Validates the rows. The result may be paid only if no problem was added. */
     List<ValidatedRow> validate(List<PaymentRow> rows, PaymentRouter router, FileProblems problems) {
         Map<Long, Account> accounts = accountsOf(rows);
+        ProofBundle assets = assets();
         Map<Long, List<PaymentRow>> byPayer = rows.stream()
-                .filter(row -> isSound(row, accounts, problems))
+                .filter(row -> isSound(row, accounts, assets, problems))
                 .collect(Collectors.groupingBy(row -> row.payment().from(), LinkedHashMap::new, Collectors.toList()));
         Map<Long, List<Signer>> signersByPayer = byPayer.keySet().parallelStream()
                 .collect(Collectors.toConcurrentMap(
@@ -72,7 +72,12 @@ final class RowValidator {
     /** Makes only the checks that do not depend on how much of the file has been paid already. */
     void validateAccounts(List<PaymentRow> rows, FileProblems problems) {
         Map<Long, Account> accounts = accountsOf(rows);
-        rows.forEach(row -> isSound(row, accounts, problems));
+        ProofBundle assets = assets();
+        rows.forEach(row -> isSound(row, accounts, assets, problems));
+    }
+
+    private ProofBundle assets() {
+        return ProofBundle.from(client.epoch().genesis(), client, timeout);
     }
 
     private Map<Long, Account> accountsOf(List<PaymentRow> rows) {
@@ -89,7 +94,8 @@ final class RowValidator {
         }
     }
 
-    private static boolean isSound(PaymentRow row, Map<Long, Account> accounts, FileProblems problems) {
+    private static boolean isSound(
+            PaymentRow row, Map<Long, Account> accounts, ProofBundle assets, FileProblems problems) {
         boolean sound = true;
         for (long number : List.of(row.payment().from(), row.payment().to())) {
             Account account = accounts.get(number);
@@ -99,10 +105,14 @@ final class RowValidator {
                     ? !account.asset().equals(row.asset())
                     : !account.asset().code().equals(row.asset().code())) {
                 problems.add(row.line(), "account %d holds %s, not %s".formatted(number, account.asset(), row.asset()));
-            } else if (account.status() != AccountStatus.OPEN) {
-                problems.add(row.line(), "account " + number + " is " + account.status());
             } else {
-                continue;
+                Optional<String> obstacle = number == row.payment().from()
+                        ? account.whyCannotPay()
+                        : account.whyCannotBePaid(assets.asset(account.asset()));
+                if (obstacle.isEmpty()) {
+                    continue;
+                }
+                problems.add(row.line(), "account " + number + " " + obstacle.get());
             }
             sound = false;
         }

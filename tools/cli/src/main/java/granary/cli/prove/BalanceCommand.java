@@ -6,11 +6,11 @@ import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TimeoutOption;
+import granary.client.trade.AccountStanding;
 import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.register.Account;
-import granary.protocol.transaction.AccountStatus;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +54,7 @@ public final class BalanceCommand extends BaseCommand implements Callable<Intege
     private void show(ProofBundle proofBundle) {
         Account account = proofBundle.account(number);
         int scale = proofBundle.scale(account.asset());
+        String standing = AccountStanding.inWords(account, proofBundle.asset(account.asset()));
         long height = proofBundle.proofOf(number).seal().height();
         common.print(
                 fields().put("balance", account.balance())
@@ -64,7 +65,7 @@ public final class BalanceCommand extends BaseCommand implements Callable<Intege
                 "Account %d%s has %s %s%s, proven at height %d."
                         .formatted(
                                 number,
-                                account.status() == AccountStatus.OPEN ? "" : " (" + account.status() + ")",
+                                standing.equals(AccountStanding.OPEN) ? "" : " (" + standing + ")",
                                 Amounts.grouped(account.balance(), scale),
                                 account.asset(),
                                 account.held() == 0

@@ -5,6 +5,7 @@ import granary.cli.folder.LedgerAccess;
 import granary.client.trade.Amounts;
 import granary.client.trade.SafeText;
 import granary.protocol.state.Entry;
+import granary.protocol.transaction.AssetId;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -15,7 +16,27 @@ final class EntryRows {
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
+    /** Rows come as they happen, so the columns cannot be fitted to them. */
+    private static final String ROW = "%8s  %-23s  %9s  %-8s  %9s  %16s  %18s  %-12s  %s%n";
+
     private EntryRows() {}
+
+    static String feedHeading(String first) {
+        return ROW.formatted(first, "Time (UTC)", "Account", "Kind", "With", "Amount", "Balance", "Asset", "Reference");
+    }
+
+    static String feedRow(Object first, Entry entry, AssetId asset, int scale) {
+        return ROW.formatted(
+                first,
+                time(entry.timeMillis()),
+                entry.account(),
+                entry.kind(),
+                counterparty(entry),
+                change(entry.amount(), scale),
+                Amounts.grouped(entry.balance(), scale),
+                asset,
+                SafeText.of(entry.reference()));
+    }
 
     static String time(long millis) {
         return TIME.format(Instant.ofEpochMilli(millis));

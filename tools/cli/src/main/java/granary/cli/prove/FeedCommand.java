@@ -10,13 +10,13 @@ import granary.cli.terminal.TimeoutOption;
 import granary.client.AccountFinder;
 import granary.client.FeedPosition;
 import granary.client.file.EntryJson;
-import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
-import granary.client.trade.SafeText;
 import granary.client.trade.TradeException;
 import granary.protocol.register.Account;
 import granary.protocol.state.Entry;
+import granary.protocol.statement.EntryPlace;
 import granary.protocol.statement.FeedPage;
+import granary.protocol.transaction.AssetId;
 import granary.runtime.SetupException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,24 +34,32 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The {@code feed} command prints the verified entries of all of a member's accounts, in order. */
+/** The {@code feed} command prints the verified entries of all of a member's or an asset's accounts, in order. */
 @Command(
         name = "feed",
-        description = "Show the entries of all a member's accounts in order, proven, with no gap and no repeat.",
+        description = "Show all of a member's or an asset's entries in order, proven, with no gap and no repeat.",
         footer = "%nEach entry has a number. To go on later, give the last one's plus 1 as --cursor."
+                + "%nAn asset's entry has a place, HEIGHT-INDEX, and a HEIGHT alone is a cursor too."
                 + "%nWith --follow and --json, each page is one object on a line of its own.")
 public final class FeedCommand extends BaseCommand implements Callable<Integer> {
     private static final int USUAL_LIMIT = 1000;
-    private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
-
-    /** Rows come as they happen, so the columns cannot be fitted to them. */
-    private static final String ROW = "%8s  %-23s  %9s  %-8s  %9s  %16s  %18s  %-12s  %s%n";
+    static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(2);
 
     @Mixin
     MemberOption memberOption;
 
-    @Option(names = "--cursor", paramLabel = "N", description = "The number of the first entry to show (default: 0).")
-    long cursor;
+    @Option(
+            names = "--asset",
+            paramLabel = "ASSET",
+            description = "Show this asset's entries at all members, instead of one member's.")
+    @Nullable
+    String asset;
+
+    @Option(
+            names = "--cursor",
+            paramLabel = "N",
+            description = "The number or place of the first entry to show (default: 0).")
+    String cursor = "0";
 
     // Shows new entries as they are saved. Off because the command then never ends. Turn it on to watch an account. Its
     // delay was not measured. See journal/statements.md.
@@ -72,10 +80,13 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
 
     @Override
     public Integer call() {
-        if (cursor < 0 || (limit != null && limit < 1)) {
+        if ((asset == null && !cursor.matches("[0-9]{1,18}")) || (limit != null && limit < 1)) {
             throw new SetupException("--cursor must be 0 or more, and --limit 1 or more");
         }
         try (LedgerAccess ledger = LedgerAccess.open(common.dir())) {
+            if (asset != null) {
+                return showAsset(ledger, AssetId.parse(asset));
+            }
             int member = memberOption.orSelf(ledger);
             try (var session = new ClientSession(ledger, member)) {
                 // Only some executors keep the index, so the command dials them all from the start.
@@ -91,12 +102,37 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
         }
     }
 
+    private int showAsset(LedgerAccess ledger, AssetId id) {
+        if (memberOption.given(ledger).isPresent()) {
+            throw new SetupException("give either --member or --asset");
+        }
+        EntryPlace first = EntryPlace.parse(cursor);
+        try (var session = new ClientSession(ledger, ledger.defaultMember())) {
+            var printer = new AssetFeedPrinter(
+                    common,
+                    session.proofBundle(timeout.deadline()).asset(id),
+                    first,
+                    session::epoch,
+                    (from, wait) -> session.read(
+                                    timeout.duration(), (client, left) -> client.assetFeed(id, from, wait, left))
+                            .orElseThrow(() ->
+                                    new TradeException(TradeException.Reason.UNANSWERED, EntryRows.unserved(ledger))));
+            if (follow) {
+                printer.follow(limit == null ? Long.MAX_VALUE : limit);
+            } else {
+                printer.catchUp(Objects.requireNonNullElse(limit, USUAL_LIMIT));
+            }
+        }
+        return ExitCode.DONE;
+    }
+
     private final class Subscriber {
         private final LedgerAccess ledger;
         private final ClientSession session;
         private final int member;
         private final AccountUnits accountUnits;
-        private long next = cursor;
+        private final long first = Long.parseLong(cursor);
+        private long next = first;
 
         Subscriber(LedgerAccess ledger, ClientSession session, int member) {
             this.ledger = ledger;
@@ -123,13 +159,12 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
         }
 
         void follow(long most) {
-            var position = new FeedPosition(cursor);
-            while (next - cursor < most && !System.out.checkError()) {
+            var position = new FeedPosition(first);
+            while (next - first < most && !System.out.checkError()) {
                 try {
                     FeedPage page = position.read(from -> page(from, WAIT_FOR_NEWS));
-                    List<Entry> entries = page.entries().stream()
-                            .limit(most - (next - cursor))
-                            .toList();
+                    List<Entry> entries =
+                            page.entries().stream().limit(most - (next - first)).toList();
                     if (!entries.isEmpty()) {
                         show(entries, page);
                         position.pass(entries);
@@ -158,19 +193,7 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
                     .put("has_more", next + entries.size() < last.total())
                     .put("sealed_height", last.seal().height());
             ArrayNode items = json.putArray("entries");
-            var rows = new StringBuilder(
-                    next == cursor
-                            ? ROW.formatted(
-                                    "Number",
-                                    "Time (UTC)",
-                                    "Account",
-                                    "Kind",
-                                    "With",
-                                    "Amount",
-                                    "Balance",
-                                    "Asset",
-                                    "Reference")
-                            : "");
+            var rows = new StringBuilder(next == first ? EntryRows.feedHeading("Number") : "");
             Map<Long, Unit> units =
                     accountUnits.of(entries.stream().map(Entry::account).toList());
             for (Entry entry : entries) {
@@ -181,16 +204,7 @@ public final class FeedCommand extends BaseCommand implements Callable<Integer> 
                                 .put("asset", unit.asset().toString()),
                         entry,
                         unit.scale());
-                rows.append(ROW.formatted(
-                        entry.sequence(),
-                        EntryRows.time(entry.timeMillis()),
-                        entry.account(),
-                        entry.kind(),
-                        EntryRows.counterparty(entry),
-                        EntryRows.change(entry.amount(), unit.scale()),
-                        Amounts.grouped(entry.balance(), unit.scale()),
-                        unit.asset(),
-                        SafeText.of(entry.reference())));
+                rows.append(EntryRows.feedRow(entry.sequence(), entry, unit.asset(), unit.scale()));
             }
             common.print(json, rows.toString());
             next += entries.size();

@@ -153,7 +153,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
         int scale = statement.scale();
         var table = new TextTable()
                 .setRight(3, 4, 5)
-                .row("Time (UTC)", "Kind", "With", "Amount", "Balance", "Held", "Transaction", "Reference");
+                .row("Time (UTC)", "Kind", "With", "Amount", "Balance", "Held", "Sequence", "Transaction", "Reference");
         long opensMillis = Math.min(Math.max(statement.fromMillis(), genesis.createdMillis()), statement.toMillis());
         boundary(table, "opening", opensMillis, statement.opening(), scale);
         for (Entry entry : statement.entries()) {
@@ -164,6 +164,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
                     EntryRows.change(entry.amount(), scale),
                     Amounts.grouped(entry.balance(), scale),
                     Amounts.grouped(entry.held(), scale),
+                    entry.sequence(),
                     entry.transaction().id(),
                     SafeText.of(entry.reference()));
         }
@@ -180,6 +181,7 @@ public final class StatementCommand extends BaseCommand implements Callable<Inte
                 "",
                 Amounts.grouped(position.balance(), scale),
                 Amounts.grouped(position.held(), scale),
+                "",
                 "",
                 "");
     }

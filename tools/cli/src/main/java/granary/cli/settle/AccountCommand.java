@@ -8,7 +8,9 @@ import granary.cli.folder.ReadOnlyCall;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
+import granary.client.file.ConsentFields;
 import granary.client.file.OperationFields;
+import granary.client.trade.AccountStanding;
 import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
 import granary.protocol.crypto.PublicKey;
@@ -43,6 +45,7 @@ import tools.jackson.databind.node.ObjectNode;
             AccountCommand.Open.class,
             ImportCommand.class,
             AccountCommand.Show.class,
+            ListCommands.Accounts.class,
             AccountCommand.Freeze.class,
             AccountCommand.Thaw.class,
             AccountCommand.Close.class,
@@ -136,8 +139,14 @@ public final class AccountCommand extends BaseCommand {
         }
     }
 
-    abstract static class SetStatus extends BaseCommand implements RepeatableCommand {
-        private final AccountStatus status;
+    abstract static class SetFrozen extends BaseCommand implements RepeatableCommand {
+        private final boolean frozen;
+
+        @Option(
+                names = "--as-issuer",
+                description =
+                        "Act as the issuer of its asset, and not as its member. An issuer's folder does so by itself for another member's account.")
+        boolean asIssuer;
 
         @Parameters(paramLabel = "A", description = "The account's number.")
         long number;
@@ -145,40 +154,61 @@ public final class AccountCommand extends BaseCommand {
         @Mixin
         OperationSubmitter sending;
 
-        SetStatus(AccountStatus status) {
-            this.status = status;
+        SetFrozen(boolean frozen) {
+            this.frozen = frozen;
         }
 
         @Override
         public Ending call() {
-            return sending.run(
-                    common,
-                    _ -> OperationSubmitter.operation("set-status")
-                            .put("account", number)
-                            .put("status", status.toString()));
+            return sending.run(common, context -> {
+                Account account = context.proofBundle().account(number);
+                boolean onlyIssues = !context.ledger().isOwnMember(account.member())
+                        && context.ledger().isOwnMember(account.asset().member());
+                return asIssuer || onlyIssues
+                        ? OperationSubmitter.operation("set-issuer-freeze")
+                                .put("asset", account.asset().toString())
+                                .put("account", number)
+                                .put("frozen", frozen)
+                        : setStatus(number, frozen ? AccountStatus.FROZEN : AccountStatus.OPEN);
+            });
         }
+    }
+
+    private static ObjectNode setStatus(long account, AccountStatus status) {
+        return OperationSubmitter.operation("set-status")
+                .put("account", account)
+                .put("status", status.toString());
     }
 
     @Command(
             name = "freeze",
-            description = "Stop it from paying and being paid. Its holds stay good. Its member signs.")
-    static final class Freeze extends SetStatus {
+            description = "Stop it from paying and being paid. Its member signs, or its asset's issuer.")
+    static final class Freeze extends SetFrozen {
         Freeze() {
-            super(AccountStatus.FROZEN);
+            super(true);
         }
     }
 
-    @Command(name = "thaw", description = "End a freeze. Its member signs.")
-    static final class Thaw extends SetStatus {
+    @Command(
+            name = "thaw",
+            description = "End a freeze. Its member and its asset's issuer can each end only their own.")
+    static final class Thaw extends SetFrozen {
         Thaw() {
-            super(AccountStatus.OPEN);
+            super(false);
         }
     }
 
     @Command(name = "close", description = "Close an empty account, for good. Its member signs.")
-    static final class Close extends SetStatus {
-        Close() {
-            super(AccountStatus.CLOSED);
+    static final class Close extends BaseCommand implements RepeatableCommand {
+        @Parameters(paramLabel = "A", description = "The account's number.")
+        long number;
+
+        @Mixin
+        OperationSubmitter sending;
+
+        @Override
+        public Ending call() {
+            return sending.run(common, _ -> setStatus(number, AccountStatus.CLOSED));
         }
     }
 
@@ -211,6 +241,7 @@ public final class AccountCommand extends BaseCommand {
                     .put("issuer", account.issuer())
                     .put("height", height)
                     .setAll(OperationFields.of(account.keys()));
+            json.setAll(ConsentFields.of(account));
             var table = new TextTable()
                     .row("Account", number + (account.issuer() ? ", an issuer" : ""))
                     .row(
@@ -223,7 +254,7 @@ public final class AccountCommand extends BaseCommand {
                                                     .get(account.member())
                                                     .name(),
                                             account.member()))
-                    .row("Status", account.status())
+                    .row("Status", AccountStanding.inWords(account, proofBundle.asset(account.asset())))
                     .row("Balance", Amounts.grouped(account.balance(), scale) + " " + account.asset())
                     .row("Held", Amounts.grouped(account.held(), scale) + " " + account.asset())
                     .row(

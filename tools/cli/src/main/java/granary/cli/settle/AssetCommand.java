@@ -11,6 +11,7 @@ import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
 import granary.cli.terminal.TextTable;
 import granary.cli.terminal.TimeoutOption;
+import granary.client.file.ConsentFields;
 import granary.client.file.OperationFields;
 import granary.client.trade.Amounts;
 import granary.client.trade.OperationDescriptions;
@@ -37,7 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The {@code asset} commands define, issue, redeem, show and list currencies and grain. */
 @Command(
         name = "asset",
-        description = "Define, issue, redeem and show currencies and grain.",
+        description = "Define, issue, redeem and show assets, and decide who holds them.",
         synopsisSubcommandLabel = "COMMAND",
         footer = {
             "",
@@ -45,14 +46,19 @@ import tools.jackson.databind.node.ObjectNode;
             "  granary asset define USD@40 --currency 'US dollars' --scale 2 --issuer 40",
             "  granary asset define HRW2-27@0 --commodity wheat --grade 'HRW 2' \\",
             "      --crop-year 2027 --measure bushels --scale 3 --issuer 0",
-            "  granary asset issue USD@40 --to 10030 --amount 50000.00"
+            "  granary asset issue USD@40 --to 10030 --amount 50000.00",
+            "  granary asset consent give USD@40 --member 'Bank 3'"
         },
         subcommands = {
             AssetCommand.Define.class,
             AssetCommand.Issue.class,
             AssetCommand.Redeem.class,
+            AssetCommand.Restrict.class,
+            AssetCommand.Unrestrict.class,
+            ConsentCommand.class,
             AssetCommand.Show.class,
-            AssetCommand.ListAll.class
+            AssetCommand.ListAll.class,
+            ListCommands.Holders.class
         })
 public final class AssetCommand extends BaseCommand {
     private static final String ASSET = "The asset, written CODE@MEMBER.";
@@ -96,12 +102,21 @@ public final class AssetCommand extends BaseCommand {
         @Nullable
         String measure;
 
+        @Option(
+                names = "--restricted",
+                negatable = true,
+                description =
+                        "Whether other members need the issuer's consent to hold it. By default a currency does, and grain does not.")
+        @Nullable
+        Boolean restricted;
+
         @Mixin
         OperationSubmitter sending;
 
         @Override
         public Ending call() {
-            ObjectNode goods = OperationFields.of(goods());
+            ObjectNode goods = OperationFields.of(goods())
+                    .put("restricted", restricted == null ? goods().isRestrictedByDefault() : restricted);
             return sending.run(
                     common,
                     _ -> OperationSubmitter.operation("define-asset")
@@ -174,6 +189,48 @@ public final class AssetCommand extends BaseCommand {
         }
     }
 
+    abstract static class SetRestricted extends BaseCommand implements RepeatableCommand {
+        private final boolean restricted;
+
+        @Parameters(paramLabel = "ASSET", description = ASSET)
+        String asset;
+
+        @Mixin
+        OperationSubmitter sending;
+
+        SetRestricted(boolean restricted) {
+            this.restricted = restricted;
+        }
+
+        @Override
+        public Ending call() {
+            return sending.run(
+                    common,
+                    _ -> OperationSubmitter.operation("set-restricted")
+                            .put("asset", asset)
+                            .put("restricted", restricted));
+        }
+    }
+
+    @Command(
+            name = "restrict",
+            description =
+                    "Require the issuer's consent to other members' new accounts. Those that are open keep working. The issuer signs.")
+    static final class Restrict extends SetRestricted {
+        Restrict() {
+            super(true);
+        }
+    }
+
+    @Command(
+            name = "unrestrict",
+            description = "Let members open accounts without consent. What was withdrawn stays so. The issuer signs.")
+    static final class Unrestrict extends SetRestricted {
+        Unrestrict() {
+            super(false);
+        }
+    }
+
     @Command(name = "show", description = "Read an asset, and how much of it is issued, proven.")
     static final class Show extends BaseCommand implements Callable<Integer> {
 
@@ -201,7 +258,23 @@ public final class AssetCommand extends BaseCommand {
                     .row("Is", OperationDescriptions.of(asset.goods()))
                     .row("Issuer", "account %d at %s".formatted(asset.issuer(), member))
                     .row("Issued", Amounts.grouped(asset.issued(), asset.goods().scale()))
-                    .row("Proven at", "height " + height);
+                    .row(
+                            "Restricted",
+                            asset.consents().restricted() ? "yes: other members need the issuer's consent" : "no");
+            asset.consents()
+                    .members()
+                    .forEach((named, consent) -> table.row(
+                            "Consent",
+                            "%s: %s (%d)"
+                                    .formatted(
+                                            consent,
+                                            proofBundle
+                                                    .epoch()
+                                                    .members()
+                                                    .get(named)
+                                                    .name(),
+                                            named)));
+            table.row("Proven at", "height " + height);
             common.print(fields(asset).put("height", height), table.toString());
         }
     }
@@ -256,11 +329,12 @@ public final class AssetCommand extends BaseCommand {
     }
 
     private static ObjectNode fields(Asset asset) {
-        return JsonNodeFactory.instance
+        ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("asset", asset.id().toString())
                 .put("issuer", asset.issuer())
                 .put("issued", Amounts.format(asset.issued(), asset.goods().scale()))
                 .setAll(OperationFields.of(asset.goods()));
+        return json.setAll(ConsentFields.of(asset));
     }
 }

@@ -1,7 +1,6 @@
 package granary.cli.settle;
 
 import granary.cli.folder.KeyNames;
-import granary.cli.terminal.TimeArgument;
 import granary.client.sign.Wallet;
 import granary.client.trade.Draft;
 import granary.client.trade.ProofBundle;
@@ -19,7 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that set a transaction's reference, memo, window and signers. */
@@ -38,11 +37,8 @@ final class DraftOptions {
                     "A note that is signed and stored with the transaction. No feed or statement shows it: for that, use --reference.")
     private String memo = "";
 
-    @Option(
-            names = "--at",
-            paramLabel = "TIME",
-            description = "When a draft's window opens (default: now), " + TimeArgument.FORMS + ".")
-    private @Nullable String opens;
+    @Mixin
+    private DraftTimes times;
 
     @Option(
             names = "--signer",
@@ -50,8 +46,8 @@ final class DraftOptions {
             description = "Where there is a choice of keys, one that is to sign: a name, or a public key. Repeatable.")
     private List<String> signers = new ArrayList<>();
 
-    boolean liesAhead() {
-        return opens != null;
+    boolean hasTimes() {
+        return times.areGiven();
     }
 
     String reference() {
@@ -77,16 +73,7 @@ final class DraftOptions {
     }
 
     TransactionId newId(Genesis genesis, long nowMillis) {
-        return newId(genesis, opens, nowMillis);
-    }
-
-    static TransactionId newId(Genesis genesis, @Nullable String opens, long nowMillis) {
-        // By default the window opens a little before now, so that the transaction can run at once although ledger time
-        // lags.
-        long opensMillis = opens == null
-                ? nowMillis - genesis.timing().idSkewMillis()
-                : TimeArgument.ahead(opens, nowMillis).toEpochMilli();
-        return Draft.idOpeningAt(genesis, opensMillis);
+        return times.newId(genesis, nowMillis);
     }
 
     Draft draft(
@@ -98,6 +85,6 @@ final class DraftOptions {
             List<PublicKey> atHand) {
         List<PublicKey> preferred = Stream.concat(atHand.stream(), names.publicKeys(signers).stream())
                 .toList();
-        return Draft.of(id, operations, reference(), memo(), proofBundle, wallet, preferred);
+        return times.withDeadline(Draft.of(id, operations, reference(), memo(), proofBundle, wallet, preferred));
     }
 }

@@ -44,7 +44,8 @@ import tools.jackson.databind.node.ObjectNode;
             HoldCommand.Place.class,
             HoldCommand.Post.class,
             HoldCommand.Release.class,
-            HoldCommand.Show.class
+            HoldCommand.Show.class,
+            ListCommands.Holds.class
         })
 public final class HoldCommand extends BaseCommand {
     private static final String HOLD = "The hold, as 'hold place' printed it.";

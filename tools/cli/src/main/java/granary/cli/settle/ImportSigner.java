@@ -80,7 +80,9 @@ record ImportSigner(int member, Signer memberKey, Wallet wallet, ProofBundle pro
     private List<Signer> signers(List<ImportRow> rows) {
         var signers = new LinkedHashMap<PublicKey, Signer>();
         signers.put(memberKey.publicKey(), memberKey);
-        if (rows.stream().anyMatch(row -> row.balance() > 0)) {
+        if (rows.stream()
+                .anyMatch(row -> row.balance() > 0
+                        || proofBundle.asset(row.opening().asset()).needsIssuerToOpen(member))) {
             AssetId asset = rows.getFirst().opening().asset();
             wallet.signersFor(proofBundle.account(proofBundle.asset(asset).issuer()))
                     .forEach(issuer -> signers.putIfAbsent(issuer.publicKey(), issuer));

@@ -45,7 +45,7 @@ import tools.jackson.databind.node.ObjectNode;
         footer = {
             "",
             "SCHEME is what the banks have agreed, once: {\"settlement_asset\": \"USD@44\", \"accounts\": [...]}",
-            "  granary netting draft scheme.json --out netting.json --at +1h    the exchange",
+            "  granary netting draft scheme.json --out netting.json --until +2h the exchange",
             "  granary netting sign scheme.json netting.json                    each bank",
             "  granary trade submit netting.json --wait                         the exchange"
         },
@@ -141,6 +141,11 @@ public final class NettingCommand extends BaseCommand {
             if (netting.operations().isEmpty()) {
                 return report(netting, scheme, proofBundle, "Nothing is owed, so no draft was written.");
             }
+            List<String> obstacles = netting.obstacles(proofBundle);
+            if (!obstacles.isEmpty()) {
+                throw new SetupException(String.join(", and ", obstacles)
+                        + ". Draft again once that has changed, or leave a bank out with --without");
+            }
             requireFunds(netting.shortfalls(), scheme, proofBundle);
             Draft draft = drafting.draft(
                     Netting.idAt(
@@ -215,7 +220,8 @@ public final class NettingCommand extends BaseCommand {
                     netting,
                     scheme,
                     proofBundle,
-                    "Signed. " + (missing == 0 ? DraftFiles.nextStep(signed, file) : missing + " more must sign."));
+                    DraftSummary.of(draft, Set.of()).window() + "\nSigned. "
+                            + (missing == 0 ? DraftFiles.nextStep(signed, file) : missing + " more must sign."));
         }
     }
 

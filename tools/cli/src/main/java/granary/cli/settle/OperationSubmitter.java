@@ -174,8 +174,8 @@ final class OperationSubmitter implements OptionalName {
     }
 
     private TransactionId id(LedgerAccess ledger, LongSupplier nowMillis) {
-        if (givenId != null && drafting.liesAhead()) {
-            throw new SetupException("an id holds its own time, so give either --id or --at");
+        if (givenId != null && drafting.hasTimes()) {
+            throw new SetupException("an id holds its own time, so give either --id or --at and --until");
         }
         String text = givenId;
         return text == null
@@ -184,9 +184,9 @@ final class OperationSubmitter implements OptionalName {
     }
 
     private void requireSendable(long opensMillis, ClientSession session, CommandDeadline deadline) {
-        if (drafting.liesAhead()) {
+        if (drafting.hasTimes()) {
             throw new SetupException(
-                    "--at is for drafts. Add --draft FILE, and later: granary trade submit FILE --wait");
+                    "--at is for drafts, and so is --until. Add --draft FILE, and later: granary trade submit FILE --wait");
         }
         if (session.millisUntil(opensMillis, deadline) > timeout.duration().toMillis()) {
             throw new SetupException(
@@ -212,7 +212,9 @@ final class OperationSubmitter implements OptionalName {
         Draft signed = draft.signedBy(givenKeys(context.names()))
                 .signedBy(context.ledger().wallet());
         if (!signed.missing().isEmpty()) {
-            throw missing(signed.missing().stream().map(signed::nameOf).collect(Collectors.joining(", or the ")));
+            String keys = signed.missing().stream().map(signed::nameOf).collect(Collectors.joining(", or the "));
+            throw new TradeException(
+                    TradeException.Reason.MISSING_SIGNER, missing(keys).getMessage() + signed.consentAdvice());
         }
         return SignedOrder.of(signed);
     }

@@ -38,8 +38,10 @@ record OrderSubmitter(
         // The id is printed before the transaction is sent, so that a user who interrupts the command can still learn
         // the outcome.
         common.progress(announcement(order.transaction().key().id()));
+        return report(order, session.submit(order.transaction(), deadline.remaining()), session, endsRequest);
+    }
 
-        Answer answer = session.submit(order.transaction(), deadline.remaining());
+    Ending report(SignedOrder order, Answer answer, ClientSession session, Predicate<Answer.Refused> endsRequest) {
         ObjectNode json = fields(answer.key().id(), answer.toString());
         var lines = new ArrayList<>(List.of(answer + ": " + explain(order.transaction(), answer)));
         if (answer instanceof Answer.Saved saved) {
@@ -93,7 +95,7 @@ record OrderSubmitter(
     }
 
     /** The height and the position stay null unless the transaction has a place of its own. */
-    private static ObjectNode fields(TransactionId id, String outcome) {
+    static ObjectNode fields(TransactionId id, String outcome) {
         return JsonNodeFactory.instance
                 .objectNode()
                 .put("id", id.toString())

@@ -23,19 +23,33 @@ final class RefusalAdvice {
             case MISSING_SIGNER -> "somebody who had to sign did not. If keys have changed since, draft it again";
             case CONFLICT -> "another transaction has used this id";
             case NOT_CLAIMANT -> "its claim on a payment key was not signed with the member's present key";
+            case OVER_LIMIT -> "it is more than was left of its token's daily limit";
             case KEY_TAKEN -> "another transaction has used its payment key";
             case WRONG_KEY -> "it was not signed with the account's present keys. Give them with --key";
             case WRONG_ASSET ->
                 "the accounts hold different assets. To pay from one bank's money into another's, add a route. See: granary route --help";
             case UNKNOWN_ASSET -> "it names an asset that does not exist";
-            case NOT_ISSUER -> "only the asset's issuer may issue and redeem it";
+            case NOT_ISSUER -> "only the asset's issuer may issue it, redeem it and decide who holds it";
             case ACCOUNT_FROZEN -> "an account is frozen, until its member thaws it";
+            case FROZEN_BY_ISSUER -> "the asset's issuer has frozen an account, and only the issuer can thaw it";
+            case NO_CONSENT ->
+                "the asset's issuer does not consent to the account that was to be opened or paid, or to its member. Ask the issuer";
             case ACCOUNT_CLOSED -> "an account is closed, for good";
             case ACCOUNT_IN_USE -> "an account cannot be closed while it has a balance or a hold, or issues an asset";
             case ALREADY_EXISTS -> "that account or asset exists already";
             case NOT_PERMITTED -> "that account cannot be this member's";
             case UNKNOWN_HOLD -> "that hold was never placed, or ended so long ago that it is no longer on file";
             case HOLD_SPENT -> "the hold has been paid out in full, or released";
+            case UNPROVEN_PAYMENT ->
+                "it does not prove its payment. If a charter has been enacted since it was drafted, draft it again";
+            case OVER_RETURNED ->
+                "the payment's returns would add up to more than was paid. The account's statement shows the earlier ones";
+            case PAYMENT_TOO_OLD ->
+                "so many later payments have been returned that the ledger no longer knows how much of this one was. Check the statement, and pay it back with a transfer";
+            case TICKET_USED -> "the draft has run already, or was called off";
+            case BAD_TICKET -> "by the ledger's clock the draft's deadline has passed, or is over a day ahead";
+            case TICKETS_FULL ->
+                "the account or its member has as many drafts that ended and await their deadline as it may. Each frees its place at its deadline";
             case HOLD_EXPIRED -> "the hold's time has passed";
             case REGISTER_FULL ->
                 operations.stream()

@@ -8,18 +8,18 @@ import granary.cli.folder.LedgerAccess;
 import granary.cli.terminal.BaseCommand;
 import granary.cli.terminal.CommandDeadline;
 import granary.cli.terminal.ExitCode;
-import granary.cli.terminal.TimeArgument;
 import granary.cli.terminal.TimeoutOption;
 import granary.cli.terminal.UserFiles;
 import granary.client.answer.Answer;
 import granary.client.interbank.Netting;
 import granary.client.trade.Draft;
+import granary.client.trade.DraftOutcome;
+import granary.client.trade.DraftSettler;
 import granary.client.trade.DraftSummary;
 import granary.client.trade.OperationJson;
 import granary.client.trade.ProofBundle;
 import granary.client.trade.TradeException;
 import granary.protocol.transaction.Operation;
-import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
 import granary.protocol.transaction.TransactionId;
 import granary.runtime.SetupException;
@@ -45,15 +45,17 @@ import picocli.CommandLine.Parameters;
         footer = {
             "",
             "One party drafts, each signs on its own machine and passes the file on, and any submits:",
-            "  granary trade draft terms.json --out trade.json --at +2h",
+            "  granary trade draft terms.json --out trade.json --until +8h",
             "  granary trade sign trade.json --genesis genesis.json --key farmer.key",
-            "  granary trade submit trade.json --wait --receipt receipt.json"
+            "  granary trade submit trade.json --receipt receipt.json"
         },
         subcommands = {
             TradeCommand.Write.class,
             TradeCommand.Show.class,
             TradeCommand.Sign.class,
             TradeCommand.Submit.class,
+            TradeOutcomeCommands.Status.class,
+            TradeOutcomeCommands.Cancel.class,
             TradeCommand.Renew.class
         })
 public final class TradeCommand extends BaseCommand {
@@ -207,29 +209,24 @@ public final class TradeCommand extends BaseCommand {
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
                 Draft draft = DraftFiles.read(file, ledger.epoch());
-                SignedOrder order = confirmed(draft, session.proofBundle(timeout.deadline()));
+                session.prepareToSend(draft.transaction(draft.key()));
+                List<String> sentences = DraftReport.confirmedSentences(draft, session.proofBundle(timeout.deadline()));
                 if (receiptFile != null) {
                     UserFiles.requireWritable(receiptFile);
                 }
-                session.prepareToSend(order.transaction());
                 awaitWindow(draft.opensMillis(), session);
                 CommandDeadline deadline = timeout.deadline();
-                var rivals = new RivalCheck(session, deadline);
-                return new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.")
-                        .send(order, session, deadline, refusal -> rivals.noneDidTheSame(refusal, Optional.empty()));
-            }
-        }
-
-        /** A draft may have settled before the ledger forgot its hold, so its outcome is still told, but with no words. */
-        private static SignedOrder confirmed(Draft draft, ProofBundle present) {
-            Transaction transaction = draft.transaction();
-            try {
-                return SignedOrder.of(draft.confirmedBy(present));
-            } catch (TradeException e) {
-                if (e.reason() != TradeException.Reason.UNKNOWN_HOLD) {
-                    throw e;
+                var submitter = new OrderSubmitter(common, ledger, receiptFile, "submit this same file again.");
+                if (draft.hasDeadline()) {
+                    DraftOutcome outcome = new DraftSettler(session.client()).submit(draft, deadline.remaining());
+                    return new DraftReport(submitter, session, draft, sentences, deadline).print(outcome);
                 }
-                return new SignedOrder(transaction, List.of());
+                var rivals = new RivalCheck(session, deadline);
+                return submitter.send(
+                        new SignedOrder(draft.transaction(), sentences),
+                        session,
+                        deadline,
+                        refusal -> rivals.noneDidTheSame(refusal, Optional.empty()));
             }
         }
 
@@ -259,12 +256,8 @@ public final class TradeCommand extends BaseCommand {
         @Parameters(paramLabel = "FILE", description = "The draft, which is replaced.")
         Path file;
 
-        @Option(
-                names = "--at",
-                paramLabel = "TIME",
-                description = "When the new window opens (default: now), " + TimeArgument.FORMS + ".")
-        @Nullable
-        String opens;
+        @Mixin
+        DraftTimes times;
 
         @Mixin
         TimeoutOption timeout;
@@ -276,31 +269,48 @@ public final class TradeCommand extends BaseCommand {
                 Draft old = DraftFiles.read(file, ledger.epoch());
                 CommandDeadline deadline = timeout.deadline();
                 long nowMillis = DraftOptions.nowMillis(session.proofBundle(deadline));
-                TransactionId id = likeThatOf(old.body(), DraftOptions.newId(ledger.genesis(), opens, nowMillis));
-                if (session.millisUntil(old.closesMillis() + 1, deadline) > 0) {
+                TransactionId id = likeThatOf(old.body(), times.newId(ledger.genesis(), nowMillis));
+                if (!old.hasDeadline() && session.millisUntil(old.closesMillis() + 1, deadline) > 0) {
                     throw new SetupException("it can still run until %s, and with a second draft both might"
                             .formatted(Instant.ofEpochMilli(old.closesMillis())));
                 }
-                switch (new RivalCheck(session, deadline).fateOfId(old.key())) {
-                    case Answer.Expired _, Answer.Refused _ -> {}
-                    case Answer.Settled settled -> {
+                switch (fateOf(old, session, deadline)) {
+                    case DraftOutcome.Ran(Answer.Settled settled) -> {
                         return decline(settled, old);
                     }
-                    case Answer.Unknown _, Answer.Invalid _ ->
+                    case DraftOutcome.Ran _, DraftOutcome.Lapsed _, DraftOutcome.CalledOff _ -> {}
+                    case DraftOutcome.Open _ ->
+                        throw new SetupException(
+                                "it can still run until %s, and with a second draft both might. First: granary trade cancel %s"
+                                        .formatted(Instant.ofEpochMilli(old.closesMillis()), file));
+                    case DraftOutcome.Unanswered _ ->
                         throw new TradeException(
                                 TradeException.Reason.UNANSWERED, "the ledger did not say in time whether it ran");
                 }
-                DraftFiles.replace(
-                        common,
-                        old,
-                        Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()),
-                        file);
+                Draft renewed = times.withDeadline(
+                        Draft.renewing(old.body(), id, session.proofBundle(deadline), ledger.wallet()));
+                if (old.hasDeadline() && !renewed.hasDeadline()) {
+                    renewed = renewed.until(renewed.opensMillis() + old.closesMillis() - old.opensMillis());
+                }
+                DraftFiles.replace(common, old, renewed, file);
                 return Ending.DONE;
             }
         }
 
+        /** Without a ticket only the id keeps a draft from paying twice, so whatever has used that id counts. */
+        private static DraftOutcome fateOf(Draft old, ClientSession session, CommandDeadline deadline) {
+            if (old.hasDeadline()) {
+                return new DraftSettler(session.client()).outcome(old, deadline.remaining());
+            }
+            return switch (new RivalCheck(session, deadline).fateOfId(old.key())) {
+                case Answer.Saved saved -> new DraftOutcome.Ran(saved);
+                case Answer.Expired _ -> new DraftOutcome.Lapsed();
+                case Answer.Unknown _, Answer.Invalid _ -> new DraftOutcome.Unanswered();
+            };
+        }
+
         private Ending decline(Answer.Settled settled, Draft old) {
-            String why = settled.key().equals(old.key())
+            String why = old.keys().contains(settled.key())
                     ? "it settled at height %d, so it needs no renewing".formatted(settled.height())
                     : "another transaction settled under its id at height %d, and may have done the same. Find out what it did"
                             .formatted(settled.height());

@@ -10,9 +10,11 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.AccountNumbering;
 import granary.protocol.genesis.Member;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.MemberBook;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import granary.protocol.transaction.Keyring;
 import granary.protocol.transaction.Operation.OpenAccount;
 import granary.runtime.SetupException;
@@ -105,6 +107,7 @@ public final class ImportFile {
                 .existing(mayExist, reading.seal().state().records(), () -> timeout);
         // What an earlier try sent may have settled while the accounts were read.
         List<ImportRow> rows = unseen.stream().filter(imported.get().negate()).toList();
+        var consented = new HashMap<AssetId, Boolean>();
         var issuable = new HashMap<AssetId, Boolean>();
         for (ImportRow row : rows) {
             bad.check(lineOf(row.account()), () -> {
@@ -113,6 +116,8 @@ public final class ImportFile {
                             "account %d exists already, and was not imported as this row says, or was imported with another accounts.key. Put the row back as it was, name that key in it, or take it out"
                                     .formatted(row.account()));
                 }
+                consented.computeIfAbsent(
+                        row.opening().asset(), asset -> requireConsent(proofBundle.asset(asset), wallet, proofBundle));
                 if (row.balance() > 0) {
                     issuable.computeIfAbsent(row.opening().asset(), asset -> requireIssuer(asset, wallet, proofBundle));
                 }
@@ -130,6 +135,21 @@ public final class ImportFile {
 
     private Line lineFor(long account) {
         return Objects.requireNonNull(byAccount.get(account));
+    }
+
+    private boolean requireConsent(Asset asset, Wallet wallet, ProofBundle proofBundle) {
+        MalformedException.require(
+                asset.consents().to(member) != Consent.WITHDRAWN,
+                "the issuer of " + asset.id() + " has withdrawn its consent to this member");
+        if (asset.needsIssuerToOpen(member)) {
+            Account issuer = proofBundle.account(asset.issuer());
+            MalformedException.require(
+                    issuer.status() == AccountStatus.OPEN
+                            && wallet.signersFor(issuer).size() >= issuer.keys().threshold(),
+                    "%1$s is restricted. Ask its issuer to run: granary asset consent give %1$s --member %2$d"
+                            .formatted(asset.id(), member));
+        }
+        return true;
     }
 
     private static boolean requireIssuer(AssetId asset, Wallet wallet, ProofBundle proofBundle) {

@@ -9,11 +9,13 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Goods;
+import granary.protocol.transaction.MarkedGoods;
 import granary.protocol.transaction.Operation.DefineAsset;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
@@ -22,11 +24,13 @@ import java.util.regex.Pattern;
  *
  * @param issuer the serial of the member's account whose keys govern it
  * @param heldByOthers decimal text: how much of it other members' founding accounts are to hold, all together
+ * @param restricted whether other members need the issuer's consent to open more accounts in it
  */
-public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers) implements Encodable {
+public record ListedAsset(String code, Goods goods, long issuer, String heldByOthers, boolean restricted)
+        implements Encodable {
     private static final CsvTable TABLE = new CsvTable(
             List.of("code", "scale", "issuer"),
-            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others"),
+            List.of("currency", "commodity", "grade", "crop_year", "measure", "held_by_others", "restricted"),
             List.of("held_by_others"),
             16,
             true);
@@ -42,7 +46,7 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     /**
      * Reads {@code code,scale,issuer}, with {@code currency} or else {@code commodity,grade,crop_year,measure}, and
-     * optionally {@code held_by_others}.
+     * optionally {@code held_by_others} and {@code restricted}.
      */
     static List<ListedAsset> read(Path file) {
         var assets = new TreeMap<String, ListedAsset>();
@@ -54,7 +58,8 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                         row.text("code"),
                         goods(row),
                         row.number("issuer"),
-                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others")),
+                        row.text("held_by_others").isEmpty() ? "0" : row.decimal("held_by_others"),
+                        restricted(row)),
                 (_, asset) -> MalformedException.require(
                         assets.putIfAbsent(asset.code, asset) == null, "an earlier row has this code"));
         bad.refuseIfAny();
@@ -62,7 +67,8 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
     }
 
     public DefineAsset definition(int member, int members) {
-        return new DefineAsset(new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members));
+        return new DefineAsset(
+                new AssetId(member, code), goods, ListedAccount.numberOf(issuer, member, members), restricted);
     }
 
     public BigInteger minorUnitsHeldByOthers() {
@@ -71,7 +77,25 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
 
     @Override
     public void write(LayoutWriter out) {
-        out.text(code).put(goods).i64(issuer).text(heldByOthers);
+        out.text(code).put(new MarkedGoods(restricted, goods)).i64(issuer).text(heldByOthers);
+    }
+
+    private static boolean restricted(CsvRow row) {
+        return switch (row.text("restricted").toLowerCase(Locale.ROOT)) {
+            case "" -> goods(row).isRestrictedByDefault();
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new MalformedException("write 'restricted' as true or false");
+        };
+    }
+
+    /** A spreadsheet's no-break space looks like a space, so the message must show it. */
+    private static String name(CsvRow row, String column) {
+        String name = row.text(column);
+        MalformedException.require(
+                name.matches("[ -~]*"),
+                "%s under \"%s\" may have only plain ASCII characters".formatted(SafeText.quoted(name), column));
+        return name;
     }
 
     private static Goods goods(CsvRow row) {
@@ -86,14 +110,5 @@ public record ListedAsset(String code, Goods goods, long issuer, String heldByOt
                         row.smallNumber("crop_year"),
                         name(row, "measure"),
                         row.smallNumber("scale"));
-    }
-
-    /** A spreadsheet's no-break space looks like a space, so the message must show it. */
-    private static String name(CsvRow row, String column) {
-        String name = row.text(column);
-        MalformedException.require(
-                name.matches("[ -~]*"),
-                "%s under \"%s\" may have only plain ASCII characters".formatted(SafeText.quoted(name), column));
-        return name;
     }
 }

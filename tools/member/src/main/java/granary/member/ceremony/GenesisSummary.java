@@ -106,13 +106,16 @@ public record GenesisSummary(GenesisProposal proposal, long nowMillis) {
             case Goods.Grain grain ->
                 "%s of %s, %s, %d".formatted(grain.measure(), grain.commodity(), grain.grade(), grain.cropYear());
         };
-        return "%s is issued by %s with account %d, which thereby owes %s %s."
+        return "%s is issued by %s with account %d, which thereby owes %s %s. %s"
                 .formatted(
                         asset.asset(),
                         proposal.genesis().members().get(asset.asset().member()).name(),
                         asset.issuer(),
                         Amounts.grouped(issued, asset.goods().scale()),
-                        goods);
+                        goods,
+                        asset.restricted()
+                                ? "It consents to the accounts above, and other members need its consent to open more."
+                                : "Any member may open accounts in it.");
     }
 
     private List<String> aboutMember(int index, SortedMap<AssetId, Position> holding) {

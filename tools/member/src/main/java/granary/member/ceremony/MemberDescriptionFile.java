@@ -12,8 +12,8 @@ import granary.protocol.crypto.Signer;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.Member;
 import granary.protocol.genesis.RecordLimits;
-import granary.protocol.transaction.Goods;
 import granary.protocol.transaction.Keyring;
+import granary.protocol.transaction.MarkedGoods;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class MemberDescriptionFile {
 
     record NodeEntry(String layer, String address, String key) {}
 
-    /** The goods are in their fixed layout, in hexadecimal. */
+    /** The goods are in their fixed layout, after the mark of a restricted asset, in hexadecimal. */
     record AssetEntry(String code, String goods, long issuer, String heldByOthers) {}
 
     record AccountEntry(long serial, String asset, String balance, List<String> keys, int threshold) {}
@@ -107,7 +107,10 @@ public final class MemberDescriptionFile {
 
     private static AssetEntry entry(ListedAsset asset) {
         return new AssetEntry(
-                asset.code(), HexFormat.of().formatHex(asset.goods().encode()), asset.issuer(), asset.heldByOthers());
+                asset.code(),
+                HexFormat.of().formatHex(new MarkedGoods(asset.restricted(), asset.goods()).encode()),
+                asset.issuer(),
+                asset.heldByOthers());
     }
 
     private static AccountEntry entry(ListedAccount account) {
@@ -123,8 +126,8 @@ public final class MemberDescriptionFile {
 
     private static ListedAsset asset(AssetEntry entry) {
         byte[] goods = PublicFiles.bytes(entry.goods(), entry.goods().length() / 2, "an asset's goods");
-        return new ListedAsset(
-                entry.code(), LayoutReader.decode(goods, Goods::read), entry.issuer(), entry.heldByOthers());
+        MarkedGoods marked = LayoutReader.decode(goods, MarkedGoods::read);
+        return new ListedAsset(entry.code(), marked.goods(), entry.issuer(), entry.heldByOthers(), marked.restricted());
     }
 
     private static ListedAccount account(AccountEntry entry) {

@@ -58,7 +58,10 @@ record ExecutorMemory(Directory directory, long machineMib, int processors) {
         var flags = new ArrayList<>(collectorFlags());
         flags.addAll(List.of(
                 "-Xmn" + heapMib / 12 + "m",
-                "-Xms" + heapMib / 2 + "m",
+                // A heap grows inside a pause, which lasts a second, and all executors' heaps would grow together.
+                // So it starts at all that the live ledger can fill. See journal/separate-machines.md.
+                "-Xms" + heapMib + "m",
+                "-XX:MinHeapFreeRatio=10",
                 "-Xmx" + Math.min(most().bothLedgersMebibytes(), machineMib * 3 / 4) + "m"));
         if (isLarge()) {
             flags.add(TOUCH_AT_START);

@@ -226,7 +226,8 @@ class NodeConfigTest {
                         new Member("Mill", MEMBERS.get(1).publicKey())),
                 Stream.of(Layer.values()).map(NodeConfigTest::committee).toList(),
                 OpeningAccounts.of(
-                                List.of(new Operation.DefineAsset(dollars, new Goods.Currency("US dollar", 2), 0)),
+                                List.of(new Operation.DefineAsset(
+                                        dollars, new Goods.Currency("US dollar", 2), 0, false)),
                                 Stream.of(new OpeningAccounts.Opening(
                                         0, dollars, Keyring.of(signer(102).publicKey()), 5)))
                         .pin());

@@ -6,6 +6,7 @@ import { ledger } from './gateway.js';
 import { accountLink, assetLink, holdLink } from './parts.js';
 
 const STATUS_VERBS = { open: 'Thaw', frozen: 'Freeze', closed: 'Close' };
+const CONSENT_VERBS = { unset: 'Unset', given: 'Give', withdrawn: 'Withdraw' };
 
 export async function scaleOf(asset) {
   return (await (await ledger()).client.asset(asset)).value?.goods.scale;
@@ -18,7 +19,9 @@ export function goodsInWords(goods) {
 }
 
 export function operationList({ body }) {
-  if (body.operations.length === 0) return h('p', 'A note on a payment key, which moves nothing.');
+  if (body.operations.length === 0) {
+    return h('p', `${body.ticket ? 'The cancellation of a draft' : 'A note on a payment key'}, which moves nothing.`);
+  }
   return h(
     'ol.operations',
     body.operations.map((operation, step) => h('li', inWords(operation, `${body.origin}.${body.id}.${step}`))),
@@ -26,9 +29,9 @@ export function operationList({ body }) {
 }
 
 /** With no lookups, for long lists. */
-export function summary({ body: { operations } }) {
+export function summary({ body: { operations, ticket } }) {
   const [first] = operations;
-  if (first === undefined) return 'Note on a payment key';
+  if (first === undefined) return ticket ? 'Cancellation of a draft' : 'Note on a payment key';
   if (operations.length > 1) return `${operations.length} operations`;
   return first.type === 'transfer'
     ? ['Transfer from ', accountLink(first.from), ' to ', accountLink(first.to)]
@@ -46,8 +49,18 @@ function inWords(operation, ownHold) {
       return [
         'Define ',
         assetLink(asset),
-        ` (${goodsInWords(operation.goods)}), issued by `,
+        ` (${goodsInWords(operation.goods)}${operation.restricted ? ', restricted' : ''}), issued by `,
         account(operation.issuer),
+      ];
+    case 'return':
+      return [
+        'Return ',
+        sum(operation),
+        ' from ',
+        account(from),
+        ' to ',
+        account(to),
+        `, of payment ${operation.payment}`,
       ];
     case 'issue':
       return ['Issue ', sum(operation), ' to ', account(to)];
@@ -75,6 +88,24 @@ function inWords(operation, ownHold) {
     }
     case 'post-hold':
       return ['Pay out ', sum(operation), ' of a ', holdLink(hold, 'hold')];
+    case 'set-restricted':
+      return [operation.restricted ? 'Restrict ' : 'Lift the restriction on ', assetLink(asset)];
+    case 'set-member-consent':
+      return [`${CONSENT_VERBS[operation.consent]} consent to member ${operation.member} holding `, assetLink(asset)];
+    case 'set-account-consent':
+      return [
+        `${CONSENT_VERBS[operation.consent]} consent to `,
+        account(operation.account),
+        ' holding ',
+        assetLink(asset),
+      ];
+    case 'set-issuer-freeze':
+      return [
+        operation.frozen ? 'Freeze ' : 'Thaw ',
+        account(operation.account),
+        ', as the issuer of ',
+        assetLink(asset),
+      ];
     default:
       return ['Release what is left of a ', holdLink(hold, 'hold')];
   }

@@ -1,7 +1,6 @@
 package granary.execution.index.store;
 
 import granary.execution.ledger.history.EntryTree;
-import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
@@ -9,6 +8,7 @@ import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.state.BlockRecord;
+import granary.protocol.state.PackedEntries;
 
 /**
  * A slice of a block's entries: those under one node of its Merkle tree, with the path from that node to the root. A

@@ -1,11 +1,11 @@
 package granary.execution.index.store;
 
-import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package granary.execution.index.store;
 
 import granary.execution.archive.StoredBlocks;
 import granary.execution.ledger.history.EntryTree;
-import granary.execution.ledger.history.PackedEntries;
 import granary.execution.ledger.history.PackedResults;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
@@ -14,6 +13,7 @@ import granary.protocol.crypto.MerkleTree;
 import granary.protocol.port.Disk;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import granary.protocol.state.ProvenEntry;
 import granary.protocol.state.Result;
 import java.nio.ByteBuffer;

@@ -1,13 +1,13 @@
 package granary.execution.index.store;
 
 import granary.execution.ledger.history.EntryTree;
-import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.port.Writes;
+import granary.protocol.state.PackedEntries;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

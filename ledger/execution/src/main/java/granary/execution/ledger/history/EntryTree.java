@@ -4,6 +4,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.port.Parallel;
+import granary.protocol.state.PackedEntries;
 import java.util.List;
 import java.util.Objects;
 

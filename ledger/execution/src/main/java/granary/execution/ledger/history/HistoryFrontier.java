@@ -5,12 +5,14 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
+import granary.protocol.crypto.MerkleMultiPath;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.crypto.MerkleTree;
 import granary.protocol.state.BlockRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * The frontier of the append-only Merkle tree over all block records, which is all that is needed to extend it. It
@@ -76,20 +78,31 @@ public record HistoryFrontier(long size, List<Hash> peaks) implements Encodable 
     public MerklePath path(long height, Function<Subtree, Hash> completeSubtrees) {
         var siblings = new ArrayList<Hash>();
         for (int level = 0; 1L << level < size; level++) {
-            long before = (((height - 1) >> level) ^ 1) << level;
-            long lastHeight = before + (1L << level);
-            if (lastHeight <= size) {
-                siblings.add(completeSubtrees.apply(new Subtree(level, lastHeight)));
-            } else if (before < size) {
-                siblings.add(rootOfLast(Long.bitCount(size - before)));
+            long sibling = ((height - 1) >> level) ^ 1;
+            if (sibling << level < size) {
+                siblings.add(node(level, sibling, completeSubtrees));
             }
         }
         return new MerklePath(siblings);
     }
 
+    /** Returns one Merkle proof for so many records, from that height on. */
+    public MerkleMultiPath pathOfRun(long firstHeight, int records, Function<Subtree, Hash> completeSubtrees) {
+        long[] indexes =
+                LongStream.range(0, records).map(i -> firstHeight - 1 + i).toArray();
+        return MerkleMultiPath.of(indexes, size, (level, index) -> node(level, index, completeSubtrees));
+    }
+
     @Override
     public void write(LayoutWriter out) {
         out.i64(size).each(peaks);
+    }
+
+    private Hash node(int level, long index, Function<Subtree, Hash> completeSubtrees) {
+        long lastHeight = (index + 1) << level;
+        return lastHeight <= size
+                ? completeSubtrees.apply(new Subtree(level, lastHeight))
+                : rootOfLast(Long.bitCount(size - (index << level)));
     }
 
     private Hash rootOfLast(int count) {

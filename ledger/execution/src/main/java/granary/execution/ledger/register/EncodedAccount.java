@@ -4,6 +4,7 @@ import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Account;
+import granary.protocol.register.IssuerFlags;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.transaction.AccountStatus;
@@ -82,8 +83,31 @@ public final class EncodedAccount {
         return Arrays.equals(bytes, start + ASSET, statusAt, other.bytes, other.start + ASSET, other.statusAt);
     }
 
+    /** Takes the layout of an asset's id. */
+    boolean hasAsset(byte[] id) {
+        return Arrays.equals(bytes, start + ASSET, statusAt, id, 0, id.length);
+    }
+
     public AccountStatus status() {
-        return AccountStatus.ofCode(bytes[statusAt]);
+        return AccountStatus.ofCode(bytes[statusAt] & ~IssuerFlags.BITS);
+    }
+
+    /** Whether the account is open, and its asset's issuer has set nothing on it. */
+    public boolean isUnhindered() {
+        return bytes[statusAt] == 0;
+    }
+
+    public boolean isFrozenByIssuer() {
+        return (bytes[statusAt] & IssuerFlags.FROZEN_BIT) != 0;
+    }
+
+    public boolean isConsentWithdrawn() {
+        return (bytes[statusAt] & IssuerFlags.WITHDRAWN_BIT) != 0;
+    }
+
+    /** The member in the name of the account's asset. */
+    public int assetMember() {
+        return (char) CHARS.get(bytes, start + ASSET);
     }
 
     public boolean issuer() {

@@ -1,11 +1,13 @@
 package granary.execution.ledger.register;
 
+import granary.protocol.crypto.Hash;
 import granary.protocol.register.RecordKey;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.HoldId;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
  * A sorted index from the register's keys to their slots, built as a two-level B+ tree of runs under one directory. For
@@ -58,6 +60,23 @@ public final class KeyIndex {
         for (int run = first; run < count; run++) {
             for (int item = run == first ? itemsUpTo(run, rank, key) : 0; item < sizes[run]; item++) {
                 action.accept(slotAt(run, item));
+            }
+        }
+    }
+
+    /** Visits the slots in rising order of key, from this key or the first above it, for as long as the visitor returns true. */
+    void visitFrom(RecordKey key, IntPredicate visitor) {
+        long rank = rankOf(key);
+        int run = runOf(rank, key);
+        int item = itemsUpTo(run, rank, key);
+        if (item > 0 && keyAt.apply(slotAt(run, item - 1)).equals(key)) {
+            item--;
+        }
+        for (; run < count; run++, item = 0) {
+            for (; item < sizes[run]; item++) {
+                if (!visitor.test(slotAt(run, item))) {
+                    return;
+                }
             }
         }
     }
@@ -200,6 +219,9 @@ public final class KeyIndex {
             case RecordKey.OfBook(int member) -> rank(4, member);
             case RecordKey.OfCatalogue(int member) -> rank(5, member);
             case RecordKey.OfKeyLog log -> rank(6, log.number());
+            case RecordKey.OfCounters(int member, int group) -> rank(7, (long) member << Byte.SIZE | group);
+            case RecordKey.OfTicket(Hash name) -> rank(8, name.word0() >>> (Long.SIZE - RANK_BITS));
+            case RecordKey.OfReturns(long account, var _) -> rank(9, account);
         };
     }
 

@@ -57,6 +57,13 @@ public final class LeafStore {
         return new LayoutReader(group, start(group, slot % GROUP_SIZE), length(slot));
     }
 
+    /** A leaf begins with the next key, and its own follows. */
+    RecordKey key(int slot) {
+        LayoutReader in = reader(slot);
+        RecordKey.read(in);
+        return RecordKey.read(in);
+    }
+
     byte[] copy(int slot) {
         int length = length(slot);
         return length == 0 ? new byte[0] : reader(slot).raw(length);

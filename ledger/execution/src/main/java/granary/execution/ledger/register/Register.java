@@ -7,10 +7,12 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.list.ListQuery;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.LeafRange;
 import granary.protocol.register.OpeningAccounts;
+import granary.protocol.register.ProvenLeaves;
 import granary.protocol.register.ProvenRecords;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterLeaf;
@@ -185,6 +187,30 @@ public final class Register {
         return new ProvenRecords(range, decode(copies, count), tree.pathBefore(updates, records, range));
     }
 
+    /** Proves the slots that cover these keys now, as they were before the latest changes. They may not have covered the keys then. */
+    public ProvenLeaves proveBefore(List<RegisterChange> latest, List<RecordKey> keys) {
+        int records = latest.isEmpty() ? size : latest.getFirst().undo().records();
+        int[] slots = keys.stream()
+                .mapToInt(this::slotCovering)
+                .filter(slot -> slot < records)
+                .sorted()
+                .distinct()
+                .toArray();
+        var proven = new ArrayList<ProvenLeaves.InSlot>(slots.length);
+        for (int slot : slots) {
+            byte[][] copy = copies(slot, 1);
+            latest.reversed().forEach(change -> change.undo().patches().layOver(slot, copy));
+            proven.add(new ProvenLeaves.InSlot(slot, LayoutReader.decode(copy[0], RegisterLeaf::read)));
+        }
+        List<ReplacedNodes> updates = latest.stream().map(RegisterChange::nodes).toList();
+        return new ProvenLeaves(proven, tree.pathBefore(updates, records, slots));
+    }
+
+    /** Searches one stretch of the register for the keys of a list. */
+    public RegisterSearch search(ListQuery query) {
+        return new RegisterSearch(leaves, query).run(index, accountSlots);
+    }
+
     public PageCopy copyOfPage(LeafRange page) {
         return new PageCopy(
                 page, copies(page.first(), LeafRange.PAGE_SIZE), tree.copyOfLevel(LeafRange.MAX_LEVEL), size);
@@ -211,12 +237,14 @@ public final class Register {
                 new RecordKey.OfAccount(-1), slot -> action.accept(leaf(slot).record()));
     }
 
-    /** Returns the heads of the key logs that have entries. Their keys are the highest of all. */
+    /** Returns the heads of the key logs that have entries. Their keys follow the catalogues'. */
     public List<KeyLogHead> keyLogHeads() {
         var heads = new ArrayList<KeyLogHead>();
-        index.forEachAbove(
-                new RecordKey.OfCatalogue(0xffff),
-                slot -> heads.add((KeyLogHead) leaf(slot).record()));
+        index.forEachAbove(new RecordKey.OfCatalogue(0xffff), slot -> {
+            if (keyAt(slot) instanceof RecordKey.OfKeyLog) {
+                heads.add((KeyLogHead) leaf(slot).record());
+            }
+        });
         return heads;
     }
 
@@ -323,9 +351,7 @@ public final class Register {
     }
 
     public RecordKey keyAt(int slot) {
-        LayoutReader in = leaves.reader(slot);
-        RecordKey.read(in);
-        return RecordKey.read(in);
+        return leaves.key(slot);
     }
 
     private byte[][] copies(int first, int count) {

@@ -2,6 +2,7 @@ package granary.execution.ledger.register;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.crypto.MerkleMultiPath;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.LeafRange;
@@ -101,6 +102,14 @@ final class RegisterTree {
             }
         }
         return new MerklePath(siblings);
+    }
+
+    /** Does the same for many leaves, whose slots must rise. */
+    MerkleMultiPath pathBefore(List<ReplacedNodes> updates, int count, int[] slots) {
+        return MerkleMultiPath.of(
+                Arrays.stream(slots).asLongStream().toArray(),
+                count,
+                (level, index) -> nodeBefore(updates, level, (int) index));
     }
 
     /** Copies one level's hashes. Above the root, the root moves up unchanged like any lone node. */

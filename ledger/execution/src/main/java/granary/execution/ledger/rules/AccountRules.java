@@ -2,6 +2,7 @@ package granary.execution.ledger.rules;
 
 import granary.protocol.crypto.Hash;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.state.Entry;
@@ -22,7 +23,7 @@ final class AccountRules {
         if (number < 0 || number >= Origins.ACCOUNT_LIMIT) {
             return Outcome.NOT_PERMITTED;
         }
-        if (context.find(new RecordKey.OfAsset(open.asset())) == null) {
+        if (!(context.find(new RecordKey.OfAsset(open.asset())) instanceof Asset asset)) {
             return Outcome.UNKNOWN_ASSET;
         }
         int member = context.epoch().memberOf(number);
@@ -31,6 +32,9 @@ final class AccountRules {
         }
         if (context.find(number) != null) {
             return Outcome.ALREADY_EXISTS;
+        }
+        if (!IssuerRules.mayOpen(member, asset, context)) {
+            return Outcome.NO_CONSENT;
         }
         MemberBook book = context.book(member);
         if (book.accounts() >= context.limitsOf(member).accounts()) {

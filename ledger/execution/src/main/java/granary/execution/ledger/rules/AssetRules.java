@@ -9,7 +9,6 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
 import granary.protocol.transaction.Operation.Redeem;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Objects;
 
@@ -41,7 +40,7 @@ final class AssetRules {
         }
         assets.add(define.asset());
         context.edit(issuer, RecordEdits::asIssuer);
-        context.put(new Asset(define.asset(), define.goods(), issuer.number(), BigInteger.ZERO));
+        context.put(Asset.definedBy(define));
         context.put(new Catalogue(member, assets));
         return Outcome.SETTLED;
     }
@@ -56,6 +55,10 @@ final class AssetRules {
         WorkingAccount payee = context.account(issue.to());
         if (!AccountRules.areOpen(issuer, payee)) {
             return AccountRules.whyNotOpen(issuer, payee);
+        }
+        outcome = IssuerRules.validatePayee(payee, context);
+        if (outcome != Outcome.SETTLED) {
+            return outcome;
         }
         if (!TransferRules.canReceive(payee, issue.amount())) {
             return Outcome.OVERFLOW;
@@ -78,6 +81,9 @@ final class AssetRules {
         }
         if (!AccountRules.areOpen(issuer, holder)) {
             return AccountRules.whyNotOpen(issuer, holder);
+        }
+        if (holder.terms().isFrozenByIssuer()) {
+            return Outcome.FROZEN_BY_ISSUER;
         }
         if (holder.balance() < redeem.amount()) {
             return Outcome.INSUFFICIENT_FUNDS;
@@ -105,7 +111,7 @@ final class AssetRules {
         return context.isSignedFor(context.account(asset.issuer())) ? Outcome.SETTLED : Outcome.NOT_ISSUER;
     }
 
-    private static Asset asset(AssetId id, TransactionContext context) {
+    static Asset asset(AssetId id, TransactionContext context) {
         return (Asset) Objects.requireNonNull(context.find(new RecordKey.OfAsset(id)));
     }
 

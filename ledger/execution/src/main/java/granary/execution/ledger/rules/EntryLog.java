@@ -1,12 +1,12 @@
 package granary.execution.ledger.rules;
 
 import granary.execution.ledger.history.EntryTree;
-import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.chain.BlockHeader;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Hash;
 import granary.protocol.port.Parallel;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import granary.protocol.transaction.TransactionKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

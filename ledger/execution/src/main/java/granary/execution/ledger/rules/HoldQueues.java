@@ -1,6 +1,5 @@
 package granary.execution.ledger.rules;
 
-import granary.protocol.genesis.Capacity;
 import granary.protocol.register.Hold;
 import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation.PlaceHold;
@@ -10,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +50,9 @@ final class HoldQueues {
     }
 
     /** Takes out the ended holds that their members have no room for, the earliest first. */
-    void dropSurplus(Capacity capacity, Consumer<HoldId> dropped) {
+    void dropSurplus(IntUnaryOperator placesOfMember, Consumer<HoldId> dropped) {
         ended.forEach((member, own) -> {
-            while (own.size() > capacity.limitsOf(member).holds()) {
+            while (own.size() > placesOfMember.applyAsInt(member)) {
                 dropped.accept(own.removeFirst().hold);
             }
         });

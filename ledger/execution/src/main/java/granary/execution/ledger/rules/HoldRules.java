@@ -17,7 +17,8 @@ import java.util.Objects;
 /**
  * The rules for placing a hold, which sets an amount aside, and for posting, releasing and expiring it. Once a hold is
  * placed, its payer's status and keys count for nothing: a lien that a debtor's member could stop by freezing the
- * debtor would be worthless. No hold is released without the keys of its releaser or of its payee.
+ * debtor would be worthless. An issuer's freeze does stop posting, or a hold placed beforehand would be a way round it.
+ * No hold is released without the keys of its releaser or of its payee.
  */
 public final class HoldRules {
     private HoldRules() {}
@@ -64,6 +65,10 @@ public final class HoldRules {
         if (!AccountRules.areOpen(poster, payee)) {
             return AccountRules.whyNotOpen(poster, payee);
         }
+        WorkingAccount payer = context.account(hold.terms().from());
+        if (payer.terms().isFrozenByIssuer() || payee.terms().isFrozenByIssuer()) {
+            return Outcome.FROZEN_BY_ISSUER;
+        }
         if (hold.remaining() < amount) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
@@ -76,7 +81,7 @@ public final class HoldRules {
         } else {
             end(hold, Hold.State.POSTED, context);
         }
-        context.post(context.account(hold.terms().from()), Entry.Kind.POST, payee.number(), 0, -amount);
+        context.post(payer, Entry.Kind.POST, payee.number(), 0, -amount);
         context.post(payee, Entry.Kind.POST, hold.terms().from(), amount, 0);
         return Outcome.SETTLED;
     }

@@ -4,6 +4,7 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Hold;
+import granary.protocol.register.IssuerFlags;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.Keyring;
 import java.math.BigInteger;
@@ -22,23 +23,28 @@ public final class RecordEdits {
                 was.keys(),
                 balance,
                 held,
-                entries);
+                entries,
+                was.issuerFlags());
     }
 
     static Account withStatus(Account was, AccountStatus status) {
-        return governed(was, status, was.issuer(), was.keys());
+        return governed(was, status, was.issuer(), was.keys(), was.issuerFlags());
     }
 
     static Account withKeys(Account was, Keyring keys) {
-        return governed(was, was.status(), was.issuer(), keys);
+        return governed(was, was.status(), was.issuer(), keys, was.issuerFlags());
     }
 
     static Account asIssuer(Account was) {
-        return governed(was, was.status(), true, was.keys());
+        return governed(was, was.status(), true, was.keys(), was.issuerFlags());
+    }
+
+    static Account withIssuerFlags(Account was, IssuerFlags flags) {
+        return governed(was, was.status(), was.issuer(), was.keys(), flags);
     }
 
     static Asset withMoreIssued(Asset was, long amount) {
-        return new Asset(was.id(), was.goods(), was.issuer(), was.issued().add(BigInteger.valueOf(amount)));
+        return was.withIssued(was.issued().add(BigInteger.valueOf(amount)));
     }
 
     static Hold withRemaining(Hold was, long remaining) {
@@ -49,7 +55,8 @@ public final class RecordEdits {
         return new Hold(was.id(), was.bodyHash(), was.terms(), state, 0, ledgerMillis);
     }
 
-    private static Account governed(Account was, AccountStatus status, boolean issuer, Keyring keys) {
+    private static Account governed(
+            Account was, AccountStatus status, boolean issuer, Keyring keys, IssuerFlags flags) {
         return new Account(
                 was.number(),
                 was.member(),
@@ -59,6 +66,7 @@ public final class RecordEdits {
                 keys,
                 was.balance(),
                 was.held(),
-                was.entries());
+                was.entries(),
+                flags);
     }
 }

@@ -3,6 +3,7 @@ package granary.execution.ledger.rules;
 import granary.execution.ledger.register.EncodedAccount;
 import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.RecordLimits;
+import granary.protocol.keys.Claim;
 import granary.protocol.register.Account;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
@@ -14,6 +15,7 @@ import granary.protocol.transaction.HoldId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Operation.DefineAsset;
 import granary.protocol.transaction.Operation.Issue;
+import granary.protocol.transaction.Operation.IssuerControl;
 import granary.protocol.transaction.Operation.OpenAccount;
 import granary.protocol.transaction.Operation.PlaceHold;
 import granary.protocol.transaction.Operation.PostHold;
@@ -54,8 +56,13 @@ public final class TransactionContext {
         this.ledgerMillis = ledgerMillis;
     }
 
-    /** Runs the operations in order. The first refusal becomes the transaction's outcome. */
+    /** Makes the claim's charges, and runs the operations in order. The first refusal becomes the transaction's outcome. */
     public Outcome run() {
+        Claim claim = transaction.claim();
+        Outcome charged = claim == null ? Outcome.SETTLED : CounterRules.charge(claim, this);
+        if (charged != Outcome.SETTLED) {
+            return charged;
+        }
         for (; step < transaction.operations().size(); step++) {
             Outcome outcome = apply(transaction.operations().get(step));
             if (outcome != Outcome.SETTLED) {
@@ -72,6 +79,7 @@ public final class TransactionContext {
     private Outcome apply(Operation operation) {
         return switch (operation) {
             case Transfer transfer -> TransferRules.transfer(transfer, this);
+            case Operation.Return back -> ReturnRules.giveBack(back, this);
             case DefineAsset define -> AssetRules.define(define, this);
             case Issue issue -> AssetRules.issue(issue, this);
             case Redeem redeem -> AssetRules.redeem(redeem, this);
@@ -81,6 +89,7 @@ public final class TransactionContext {
             case PlaceHold place -> HoldRules.place(place, this);
             case PostHold post -> HoldRules.post(post, this);
             case ReleaseHold release -> HoldRules.release(release, this);
+            case IssuerControl control -> IssuerRules.control(control, this);
         };
     }
 
@@ -90,6 +99,10 @@ public final class TransactionContext {
 
     RecordLimits limitsOf(int member) {
         return epoch().capacity().limitsOf(member);
+    }
+
+    WithdrawalFilter withdrawals() {
+        return state.withdrawals();
     }
 
     long ledgerMillis() {
@@ -124,6 +137,10 @@ public final class TransactionContext {
 
     MemberBook book(int member) {
         return (MemberBook) Objects.requireNonNull(find(new RecordKey.OfBook(member)));
+    }
+
+    boolean mayHaveForgottenReturns(WorkingAccount payee, long sequence) {
+        return state.returns().mayHaveForgotten(payee.number(), payee.member(), sequence);
     }
 
     int activeHoldsOn(long payer) {
@@ -176,7 +193,11 @@ public final class TransactionContext {
 
     /** Changes the account's amounts, and makes an entry. */
     void post(WorkingAccount account, Entry.Kind kind, long counterparty, long amount, long heldAmount) {
+        post(account, new Posting(cause(), kind, counterparty, amount, heldAmount));
+    }
+
+    void post(WorkingAccount account, Posting posting) {
         undo.add(account.save());
-        state.post(account, new Posting(cause(), kind, counterparty, amount, heldAmount));
+        state.post(account, posting);
     }
 }

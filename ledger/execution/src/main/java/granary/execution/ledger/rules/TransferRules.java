@@ -39,13 +39,25 @@ final class TransferRules {
         if (!context.isSignedFor(payer)) {
             return Outcome.MISSING_SIGNER;
         }
-        if (!AccountRules.areOpen(payer, payee)) {
-            return AccountRules.whyNotOpen(payer, payee);
+        if (!payer.terms().isUnhindered()
+                || !payee.terms().isUnhindered()
+                || IssuerRules.isWithdrawnFromMember(payee, context)) {
+            Outcome standing = validateStanding(payer, payee, context);
+            if (standing != Outcome.SETTLED) {
+                return standing;
+            }
         }
         if (payer.balance() < amount) {
             return Outcome.INSUFFICIENT_FUNDS;
         }
         return canReceive(payee, amount) ? Outcome.SETTLED : Outcome.OVERFLOW;
+    }
+
+    private static Outcome validateStanding(WorkingAccount payer, WorkingAccount payee, TransactionContext context) {
+        if (!AccountRules.areOpen(payer, payee)) {
+            return AccountRules.whyNotOpen(payer, payee);
+        }
+        return payer.terms().isFrozenByIssuer() ? Outcome.FROZEN_BY_ISSUER : IssuerRules.validatePayee(payee, context);
     }
 
     /** The held amount counts too, so that releasing it can never overflow the balance. */

@@ -9,6 +9,7 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.keys.Claim;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.References;
+import granary.protocol.transaction.Ticket;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionKey;
 import java.util.List;
@@ -20,14 +21,17 @@ public record VerifiedTransaction(
         List<PublicKey> signers,
         List<Operation> operations,
         Bytes reference,
-        @Nullable Claim claim) implements Encodable {
+        @Nullable Claim claim,
+        @Nullable Ticket ticket)
+        implements Encodable {
     public static VerifiedTransaction of(Transaction transaction) {
         return new VerifiedTransaction(
                 transaction.key(),
                 transaction.body().signers(),
                 transaction.body().operations(),
                 Bytes.wrap(References.bytesOf(transaction.body().reference())),
-                transaction.body().claim());
+                transaction.body().claim(),
+                transaction.body().ticket());
     }
 
     public static VerifiedTransaction read(LayoutReader in) {
@@ -36,7 +40,8 @@ public record VerifiedTransaction(
                 in.each(in.u8(), PublicKey::read),
                 in.each(in.u8(), Operation::read),
                 Bytes.wrap(in.raw(in.u8())),
-                in.flag() ? Claim.read(in) : null);
+                in.flag() ? Claim.read(in) : null,
+                in.flag() ? Ticket.read(in) : null);
     }
 
     public boolean isSignedByMember(int member, Epoch epoch) {
@@ -50,6 +55,10 @@ public record VerifiedTransaction(
         out.u8(reference.length()).raw(reference.array()).flag(claim != null);
         if (claim != null) {
             out.put(claim);
+        }
+        out.flag(ticket != null);
+        if (ticket != null) {
+            out.put(ticket);
         }
     }
 }

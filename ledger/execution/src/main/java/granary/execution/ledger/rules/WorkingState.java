@@ -11,11 +11,14 @@ import granary.protocol.genesis.Epoch;
 import granary.protocol.genesis.Terms;
 import granary.protocol.port.Parallel;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.Hold;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterLeaf;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.register.ReturnedPayment;
+import granary.protocol.register.TicketUse;
 import granary.protocol.transaction.HoldId;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +63,9 @@ public final class WorkingState {
     private final EntryLog entries;
     private final HoldQueues holds;
     private final HoldCounts holdCounts = new HoldCounts();
+    private final UsedTickets tickets = new UsedTickets();
+    private final WithdrawalFilter withdrawals = new WithdrawalFilter();
+    private final ReturnQueues returns = new ReturnQueues();
 
     private final Map<RecordKey, Cell> others = new TreeMap<>();
     private final List<Cell> changed = new ArrayList<>();
@@ -67,6 +73,7 @@ public final class WorkingState {
     /** For each member, how many entries its book in the register counts. */
     private final long[] filedEntries;
 
+    private long ledgerMillis;
     private WorkingAccounts accounts;
     private AccountTails tails = new AccountTails(0);
 
@@ -81,8 +88,14 @@ public final class WorkingState {
             if (record instanceof Hold hold) {
                 holds.filed(hold);
                 holdCounts.filed(null, hold);
+            } else if (record instanceof TicketUse use) {
+                tickets.filed(use);
+            } else if (record instanceof ReturnedPayment payment) {
+                returns.loaded(payment);
             } else if (record instanceof MemberBook book) {
                 filedEntries[book.member()] = book.entries();
+            } else if (record instanceof Asset asset) {
+                withdrawals.add(asset);
             }
         });
         entries = new EntryLog(filedEntries.clone());
@@ -102,6 +115,7 @@ public final class WorkingState {
 
     public void begin(BlockHeader block) {
         epoch = newest.at(block.epoch());
+        ledgerMillis = block.timeMillis();
         entries.begin(block);
         if (block.isOpening()) {
             IntStream.range(
@@ -147,6 +161,18 @@ public final class WorkingState {
         return due == null ? null : (Hold) Objects.requireNonNull(get(new RecordKey.OfHold(due)));
     }
 
+    ReturnQueues returns() {
+        return returns;
+    }
+
+    UsedTickets tickets() {
+        return tickets;
+    }
+
+    WithdrawalFilter withdrawals() {
+        return withdrawals;
+    }
+
     int activeHoldsOn(long payer) {
         return holdCounts.on(payer);
     }
@@ -157,6 +183,10 @@ public final class WorkingState {
         if (record instanceof Hold hold) {
             holds.filed(hold);
             holdCounts.filed(cell.record, hold);
+        } else if (record instanceof ReturnedPayment payment) {
+            returns.filed(payment);
+        } else if (record instanceof TicketUse use) {
+            tickets.filed(use);
         }
         change(cell, record);
     }
@@ -192,7 +222,9 @@ public final class WorkingState {
 
     /** Writes the block's changes to the register, after {@link #endEntries}, and returns the step that hashes them. */
     public Supplier<RegisterChange> close(Parallel parallel) {
-        holds.dropSurplus(epoch.capacity(), hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
+        tickets.dropLapsed(ledgerMillis, key -> change(cellOf(key), null));
+        returns.dropSurplus(epoch.capacity(), (key, record) -> change(cellOf(key), record));
+        holds.dropSurplus(this::placesForEndedHolds, hold -> change(cellOf(new RecordKey.OfHold(hold)), null));
         for (int member = 0; member < epoch.members().size(); member++) {
             if (entries.nextSequence(member) != filedEntries[member]) {
                 filedEntries[member] = entries.nextSequence(member);
@@ -204,6 +236,12 @@ public final class WorkingState {
         others.clear();
         changed.clear();
         return change;
+    }
+
+    /** An ended hold only explains a refusal, so it gives way to the records on which a rule depends. */
+    private int placesForEndedHolds(int member) {
+        return Math.max(
+                0, epoch.capacity().limitsOf(member).holds() - tickets.ofMember(member) - returns.ofMember(member));
     }
 
     /** The account must exist. Most need not be read, which matters when a million holds are loaded. */

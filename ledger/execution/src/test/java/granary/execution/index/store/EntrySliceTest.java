@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.execution.ledger.history.EntryTree;
-import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.MerklePath;
 import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import org.junit.jupiter.api.Test;
 
 class EntrySliceTest {

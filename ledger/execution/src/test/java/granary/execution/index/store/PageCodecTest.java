@@ -2,10 +2,10 @@ package granary.execution.index.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import granary.execution.ledger.history.PackedEntries;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.crypto.Hash;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.nio.ByteBuffer;

@@ -1,21 +1,33 @@
 package granary.testbed.byzantine.execution;
 
+import granary.protocol.codec.Bytes;
+import granary.protocol.codec.LayoutWriter;
+import granary.protocol.codec.MalformedException;
 import granary.protocol.crypto.Hash;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyLogPage;
 import granary.protocol.keys.log.KeyUse;
 import granary.protocol.keys.log.PackedUses;
+import granary.protocol.list.ListAnswer;
+import granary.protocol.register.ProvenLeaves;
+import granary.protocol.register.RecordKey;
+import granary.protocol.register.RegisterLeaf;
+import granary.protocol.state.BlockRecord;
 import granary.protocol.state.Entry;
+import granary.protocol.state.PackedEntries;
 import granary.protocol.state.ProvenEntry;
 import granary.protocol.statement.BlockEntries;
 import granary.protocol.statement.EntryChainPage;
+import granary.protocol.statement.EntrySpan;
 import granary.protocol.statement.FeedPage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
-/** The ways to falsify a page of a feed, a statement or a key log. Each leaves alone a page that is too short for it. */
+/** The ways to falsify a page of a feed, a statement, a list or a key log. Each leaves alone a page that is too short for it. */
 public enum PageFalsification {
     DROP,
     INVENT,
@@ -57,6 +69,60 @@ public enum PageFalsification {
         return shown.size() > KeyLogPage.ENTRIES
                 ? page
                 : new KeyLogPage(page.before(), PackedUses.of(shown), page.later());
+    }
+
+    /** It falsifies the span's blocks, its slices, or the entries of one slice. */
+    public EntrySpan in(EntrySpan span, RandomGenerator random) {
+        List<BlockRecord> blocks = span.blocks();
+        List<EntrySpan.Slice> slices = span.slices();
+        switch (random.nextInt(3)) {
+            case 0 -> blocks = in(blocks, 0, random, PageFalsification::withAnotherCount);
+            case 1 -> slices = in(slices, 0, random, slice -> ALTER.in(slice, random));
+            default -> slices = ALTER.in(slices, 0, random, slice -> in(slice, random));
+        }
+        try {
+            return new EntrySpan(span.from(), blocks, span.path(), slices, span.seal());
+        } catch (MalformedException tooLongToSend) {
+            return span;
+        }
+    }
+
+    public ProvenLeaves in(ProvenLeaves proven, RandomGenerator random) {
+        List<ProvenLeaves.InSlot> shown = in(
+                proven.leaves(),
+                0,
+                random,
+                real -> new ProvenLeaves.InSlot(
+                        real.slot(),
+                        new RegisterLeaf(real.leaf().record().key(), real.leaf().record())));
+        return shown.size() > ProvenLeaves.MAX_KEYS ? proven : new ProvenLeaves(shown, proven.path());
+    }
+
+    /** A list that loses keys also claims to have ended. */
+    public ListAnswer in(ListAnswer answer, RandomGenerator random) {
+        List<RecordKey> shown = in(answer.keys(), 0, random, _ -> new RecordKey.OfAccount(1L << 50));
+        return new ListAnswer(shown, shown.size() < answer.keys().size() ? Optional.empty() : answer.next());
+    }
+
+    private EntrySpan.Slice in(EntrySpan.Slice slice, RandomGenerator random) {
+        List<Entry> entries = IntStream.range(0, slice.entries().count())
+                .mapToObj(slice.entries()::get)
+                .toList();
+        byte[] shown = new LayoutWriter()
+                .each(in(entries, 0, random, PageFalsification::richer))
+                .toArray();
+        return new EntrySpan.Slice(new PackedEntries(Bytes.wrap(shown)), slice.path());
+    }
+
+    private static BlockRecord withAnotherCount(BlockRecord block) {
+        return new BlockRecord(
+                block.height(),
+                block.block(),
+                block.timeMillis(),
+                block.results(),
+                block.resultsRoot(),
+                block.entries() == 0 ? 1 : 0,
+                block.entriesRoot());
     }
 
     private static KeyUse ofAnotherKey(KeyUse use) {

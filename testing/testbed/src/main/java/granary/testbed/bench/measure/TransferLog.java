@@ -7,7 +7,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** What became of each row of a load, at 37 bytes a row. Threads may write different rows at once. */
 public final class TransferLog {
@@ -19,9 +18,8 @@ public final class TransferLog {
     private static final byte EXPIRED = -2;
     private static final byte INVALID = -3;
 
-    private static final List<String> WORDS = IntStream.range(0, Outcome.values().length)
-            .mapToObj(code -> Outcome.ofCode(code).toString())
-            .toList();
+    private static final List<String> WORDS =
+            Arrays.stream(Outcome.values()).map(Outcome::toString).toList();
 
     private final Load load;
     private final long[] dueMicros;
@@ -146,7 +144,7 @@ public final class TransferLog {
             case UNKNOWN -> "unknown";
             case EXPIRED -> "expired";
             case INVALID -> "invalid";
-            default -> WORDS.get(ending[row]);
+            default -> WORDS.get(Outcome.ofCode(ending[row]).ordinal());
         };
     }
 }

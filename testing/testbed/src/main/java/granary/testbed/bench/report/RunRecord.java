@@ -6,6 +6,7 @@ import granary.protocol.crypto.PublicKey;
 import granary.protocol.genesis.Genesis;
 import granary.protocol.genesis.NodeId;
 import granary.protocol.register.Account;
+import granary.protocol.register.IssuerFlags;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.state.Attestation;
 import granary.protocol.transaction.AccountStatus;
@@ -63,6 +64,7 @@ public record RunRecord(
         public static boolean isPlain(Account account, LongFunction<PublicKey> keys) {
             return account.asset().equals(NetworkPlan.DEMO_ASSET.asset())
                     && account.status() == AccountStatus.OPEN
+                    && account.issuerFlags().equals(IssuerFlags.NONE)
                     && !account.issuer()
                     && account.held() == 0
                     && account.keys().equals(Keyring.of(keys.apply(account.number())));

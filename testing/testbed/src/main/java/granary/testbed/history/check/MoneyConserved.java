@@ -47,8 +47,7 @@ public final class MoneyConserved {
                 .filter(number -> snapshot.register().account(number).isEmpty())
                 .mapToObj(number -> BigInteger.valueOf(snapshot.balances()[number]))
                 .reduce(BigInteger.ZERO, BigInteger::add);
-        return new Asset(
-                asset.id(), asset.goods(), asset.issuer(), asset.issued().subtract(plain));
+        return asset.withIssued(asset.issued().subtract(plain));
     }
 
     private static Optional<BigInteger> issued(RunSetting.Snapshot snapshot) {

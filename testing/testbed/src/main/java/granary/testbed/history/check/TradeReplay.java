@@ -4,11 +4,14 @@ import granary.protocol.crypto.Hash;
 import granary.protocol.register.Account;
 import granary.protocol.register.Asset;
 import granary.protocol.register.Catalogue;
+import granary.protocol.register.DailyCounters;
 import granary.protocol.register.Hold;
 import granary.protocol.register.KeyLogHead;
 import granary.protocol.register.MemberBook;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
+import granary.protocol.register.ReturnedPayment;
+import granary.protocol.register.TicketUse;
 import granary.testbed.history.input.RecordTable;
 import granary.testbed.history.input.RunSetting;
 import granary.testbed.history.input.SideRecord;
@@ -168,7 +171,8 @@ public final class TradeReplay {
                         account.keys(),
                         setting.isTraded(account.number()) ? account.balance() : 0,
                         account.held(),
-                        Hash.ZERO));
+                        Hash.ZERO,
+                        account.issuerFlags()));
             case MemberBook book ->
                 Optional.<RegisterRecord>of(
                                 new MemberBook(book.member(), 0, book.accounts(), book.holds(), book.highestAccount()))
@@ -176,8 +180,8 @@ public final class TradeReplay {
             case Hold hold
             when hold.state() == Hold.State.EXPIRED ->
                 Optional.of(new Hold(hold.id(), hold.bodyHash(), hold.terms(), hold.state(), hold.remaining(), 0));
-            case Hold _, Asset _, Catalogue _ -> Optional.of(record);
-            case KeyLogHead _ -> Optional.empty();
+            case Hold _, Asset _, Catalogue _, DailyCounters _ -> Optional.of(record);
+            case KeyLogHead _, TicketUse _, ReturnedPayment _ -> Optional.empty();
         };
     }
 }

@@ -69,7 +69,10 @@ public final class TransferReplay {
                 && start.isSignedFor(sends.from[row])
                 && start.asset(sends.from[row]).equals(start.asset(sends.to[row]))
                 && start.status(sends.from[row]) == AccountStatus.OPEN
-                && start.status(sends.to[row]) == AccountStatus.OPEN;
+                && start.status(sends.to[row]) == AccountStatus.OPEN
+                && !start.isFrozenByIssuer(sends.from[row])
+                && !start.isFrozenByIssuer(sends.to[row])
+                && !start.lacksConsent(sends.to[row]);
     }
 
     private void run() {
@@ -112,6 +115,8 @@ public final class TransferReplay {
                 start.status(from) == AccountStatus.FROZEN || start.status(to) == AccountStatus.FROZEN;
             case ACCOUNT_CLOSED ->
                 start.status(from) == AccountStatus.CLOSED || start.status(to) == AccountStatus.CLOSED;
+            case FROZEN_BY_ISSUER -> start.isFrozenByIssuer(from) || start.isFrozenByIssuer(to);
+            case NO_CONSENT -> setting.exists(to) && start.lacksConsent(to);
             case CONFLICT -> true;
             // Members sign with the payer's own key.
             case MISSING_SIGNER, WRONG_KEY, UNKNOWN_ORIGIN -> false;

@@ -3,10 +3,12 @@ package granary.testbed.history.input;
 import granary.localnet.NetworkPlan;
 import granary.protocol.crypto.PublicKey;
 import granary.protocol.register.Account;
+import granary.protocol.register.Asset;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RegisterRecord;
 import granary.protocol.transaction.AccountStatus;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.Consent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +49,19 @@ public record RegisterSnapshot(Map<RecordKey, RegisterRecord> records, Map<Long,
 
     public AccountStatus status(long number) {
         return account(number).map(Account::status).orElse(AccountStatus.OPEN);
+    }
+
+    public boolean isFrozenByIssuer(long number) {
+        return account(number).filter(account -> account.issuerFlags().frozen()).isPresent();
+    }
+
+    /** Whether the issuer has withdrawn its consent from the account, or from its member. */
+    public boolean lacksConsent(long number) {
+        Optional<Account> account = account(number);
+        int member = account.map(Account::member).orElseGet(() -> Math.floorMod(number, NetworkPlan.MEMBERS));
+        return account.filter(found -> found.issuerFlags().consentWithdrawn()).isPresent()
+                || (records.get(new RecordKey.OfAsset(asset(number))) instanceof Asset asset
+                        && asset.consents().to(member) == Consent.WITHDRAWN);
     }
 
     public AssetId asset(long number) {

@@ -15,6 +15,8 @@ public enum SendOutcome {
     MISSING_SIGNER("refused:missing-signer"),
     WRONG_ASSET("refused:wrong-asset"),
     ACCOUNT_FROZEN("refused:account-frozen"),
+    FROZEN_BY_ISSUER("refused:frozen-by-issuer"),
+    NO_CONSENT("refused:no-consent"),
     ACCOUNT_CLOSED("refused:account-closed"),
     CONFLICT("refused:conflict"),
     WRONG_KEY("refused:wrong-key"),

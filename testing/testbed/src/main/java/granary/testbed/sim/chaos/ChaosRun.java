@@ -18,6 +18,7 @@ import granary.testbed.sim.SimWorld;
 import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
 import granary.testbed.sim.ledger.ClaimWorkload;
+import granary.testbed.sim.ledger.ReturnWorkload;
 import granary.testbed.sim.ledger.Simulation;
 import granary.testbed.sim.ledger.TradeWorkload;
 import granary.testbed.sim.ledger.Workload;
@@ -57,6 +58,12 @@ public final class ChaosRun {
     /** Above the seeds that tests fix for other faults, two in seven end in a {@link RestoreStorm}. */
     static final long FIRST_SEED_WITH_RESTORE_STORMS = 2002;
 
+    /** Above all the seeds that tests fix, three in seven have nodes that change between the full and the half pace. */
+    static final long FIRST_SEED_WITH_CROWDS = 10_000;
+
+    /** From this seed on, members also use tickets and return payments. The earlier seeds tell the stories that they always did. */
+    static final long FIRST_SEED_WITH_RETURNS = 30_000;
+
     /** The last takes a snapshot at the least excuse. */
     private static final List<ExecutionTuning> TUNINGS = List.of(
             ExecutionTuning.STANDARD,
@@ -77,6 +84,7 @@ public final class ChaosRun {
     private final Optional<ChaosAmendments> amending;
     private final boolean hasSubtleLiars;
     private final boolean hasRetriesInTheStorm;
+    private final boolean hasCrowds;
     private final List<Runnable> revivals = new ArrayList<>();
 
     /** What members do. A seed tells another story with each. */
@@ -128,6 +136,7 @@ public final class ChaosRun {
                 business != WorkloadKind.TRANSFERS && seed > LAST_SEED_WITHOUT_SUBTLE_LIARS && random.nextInt(3) == 0;
         hasRetriesInTheStorm =
                 business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_RETRIES_IN_THE_STORM && seed % 3 == 0;
+        hasCrowds = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_CROWDS && seed % 7 < 3;
         amending = business == WorkloadKind.EVERYTHING && seed >= FIRST_SEED_WITH_AMENDMENTS && seed % 2 == 1
                 ? Optional.of(new ChaosAmendments(chaos, random.split(), seed >= FIRST_SEED_WITH_NEW_MEMBERS))
                 : Optional.empty();
@@ -173,6 +182,9 @@ public final class ChaosRun {
         workload.start(100 << random.nextInt(3));
         trading.ifPresent(this::beginTrading);
         claiming.ifPresent(payers -> payers.start(100 << random.nextInt(2)));
+        if (claiming.isPresent() && seed >= FIRST_SEED_WITH_RETURNS) {
+            new ReturnWorkload(ledger, workload).start(200);
+        }
         var faults = new ArrayList<>(chaos.someOf(List.of(ChaosFault.values()), random.nextInt(2, 11)));
         if (random.nextInt(3) == 0) {
             // There are as many lies as other mishaps, so they get more than one share.
@@ -200,6 +212,11 @@ public final class ChaosRun {
         if (hasRetriesInTheStorm) {
             for (int bursts = 6 * length; bursts > 0; bursts--) {
                 chaos.later(random.nextLong(chaosMillis), workload::retryExpired);
+            }
+        }
+        if (hasCrowds) {
+            for (int changes = 8 * length; changes > 0; changes--) {
+                chaos.later(random.nextLong(chaosMillis), () -> ProcessFaults.changePace(chaos));
             }
         }
         amending.ifPresent(members -> members.planWithin(chaosMillis));

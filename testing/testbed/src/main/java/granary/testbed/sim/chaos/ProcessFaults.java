@@ -12,6 +12,13 @@ final class ProcessFaults {
 
     private ProcessFaults() {}
 
+    /** None, some or all of the nodes find their machines crowded. That is no fault, so the last change outlasts the storm. */
+    static void changePace(ChaosContext chaos) {
+        int quarters = chaos.random().nextInt(5);
+        chaos.record("crowd", quarters + " nodes in 4");
+        chaos.world().nodes().forEach(node -> node.setCrowded(chaos.random().nextInt(4) < quarters));
+    }
+
     static void crash(ChaosContext chaos) {
         chaos.someNodes().forEach(node -> crash(chaos, node, "crash"));
     }

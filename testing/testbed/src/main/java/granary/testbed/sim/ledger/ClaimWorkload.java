@@ -3,6 +3,7 @@ package granary.testbed.sim.ledger;
 import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
+import granary.protocol.keys.Charge;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -19,13 +20,14 @@ import granary.testbed.sim.TestGenesis;
 import granary.testbed.sim.Violation;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
  * Simulates payers beside a {@link Workload}. They claim so few keys that their claims meet, vouch for times at every
- * edge of the rule, and read their logs.
+ * edge of the rule, charge a few counters up to their limits, and read their logs.
  */
 public final class ClaimWorkload {
     private static final List<RecordKey.OfKeyLog> LOGS = List.of(
@@ -96,7 +98,7 @@ public final class ClaimWorkload {
         Signer claimant = keys.memberSigner(random.nextInt(15) == 0 ? log.member() + 1 : log.member());
         var detail = new byte[random.nextInt(4) == 0 ? random.nextInt(Claim.MAX_DETAIL_BYTES + 1) : 0];
         random.nextBytes(detail);
-        var claim = new Claim(
+        var bare = new Claim(
                 random.nextInt(40) == 0 ? TestGenesis.MEMBERS : log.member(),
                 log.log(),
                 claimant.publicKey(),
@@ -107,6 +109,8 @@ public final class ClaimWorkload {
                         .toList(),
                 new Fingerprint(random.nextLong(), 0),
                 Bytes.wrap(detail));
+        Claim claim =
+                bare.withCharges(charges(new SplittableRandom(bare.fingerprint().high())));
         TransactionId id = TransactionId.at(world.wallMillis(), random);
         if (random.nextInt(4) == 0) {
             return keys.claimed(TransactionBody.note(keys.genesis(), id, claim), claimant, claimant);
@@ -116,6 +120,16 @@ public final class ClaimWorkload {
         var transfer = new Operation.Transfer(from, from + 1, random.nextInt(6) == 0 ? Long.MAX_VALUE : 1);
         TransactionBody body = TransactionBody.transfer(keys.genesis(), id, payer.publicKey(), transfer, Bytes.EMPTY);
         return keys.claimed(body.withClaim(claim), payer, claimant);
+    }
+
+    /** Draws from a generator of its own, so that a seed's other draws do not depend on it. Two of the counters share a group. */
+    private static List<Charge> charges(RandomGenerator random) {
+        return Stream.generate(() -> new Charge(
+                        128L * random.nextInt(-1, 2),
+                        random.nextInt(20) == 0 ? Long.MAX_VALUE : random.nextInt(-3, 8),
+                        random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(40)))
+                .limit(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0)
+                .toList();
     }
 
     /** Often right beside a use, or near either end of the times that a claim may name. */

@@ -6,6 +6,7 @@ import granary.protocol.state.Entry;
 import granary.protocol.state.Outcome;
 import granary.testkit.Cores;
 import granary.testkit.Slow;
+import java.util.EnumSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,9 +52,27 @@ class ChaosRunTest {
                         "payee's receipt",
                         "key log")
                 .containsKeys(Stream.of(Entry.Kind.values())
+                        .filter(kind -> kind != Entry.Kind.RETURN)
                         .map(kind -> "entry:" + kind)
                         .toArray(String[]::new))
-                .containsKeys(Stream.of(Outcome.values()).map(Outcome::toString).toArray(String[]::new));
+                .containsKeys(EnumSet.complementOf(outcomesOfTicketsAndReturns()).stream()
+                        .map(Outcome::toString)
+                        .toArray(String[]::new));
+    }
+
+    /** Every fourth seed has the low limits at which the register must forget returns. */
+    @Test
+    void ticketsAndReturnsKeepEveryPromiseThroughFaults() {
+        long first = ChaosRun.FIRST_SEED_WITH_RETURNS + 3;
+        SeedSweep.Summary summary =
+                SeedSweep.of(0, 8, 2, run -> new ChaosRun(first + 4 * run, SizeDistribution.SMALL).run(), _ -> {});
+
+        assertThat(summary.failures()).map(RunReport::describe).isEmpty();
+        assertThat(summary.answers())
+                .containsKey("entry:return")
+                .containsKeys(outcomesOfTicketsAndReturns().stream()
+                        .map(Outcome::toString)
+                        .toArray(String[]::new));
     }
 
     @Test
@@ -114,6 +133,10 @@ class ChaosRunTest {
 
         assertThat(sweep(SizeDistribution.SMALL, 4, 3).traceHash()).isEqualTo(hash);
         assertThat(sweep(SizeDistribution.SMALL, 3, 1).traceHash()).isNotEqualTo(hash);
+    }
+
+    private static EnumSet<Outcome> outcomesOfTicketsAndReturns() {
+        return EnumSet.range(Outcome.TICKET_USED, Outcome.PAYMENT_TOO_OLD);
     }
 
     private static SeedSweep.Summary sweep(SizeDistribution sizes, int runs, int threads) {

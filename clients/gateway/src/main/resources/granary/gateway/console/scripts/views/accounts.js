@@ -29,7 +29,12 @@ export async function accountPage(which, signal) {
   const { threshold, keys } = account.keys;
   return [
     heading(`Account ${which}`, {
-      badge: [badge(STATUS_TONES[account.status], capital(account.status)), account.issuer && badge('plain', 'Issuer')],
+      badge: [
+        badge(STATUS_TONES[account.status], capital(account.status)),
+        account.frozenByIssuer && badge('warn', 'Frozen by the issuer'),
+        account.consentWithdrawn && badge('warn', 'Consent withdrawn'),
+        account.issuer && badge('plain', 'Issuer'),
+      ],
       lead: [
         'Managed by ',
         h('a', { href: `#/members/${account.member}` }, genesis.members[account.member].name),

@@ -124,6 +124,8 @@ export function entryInWords({ kind, counterparty, amount: change, transaction, 
   switch (kind) {
     case 'transfer':
       return [change > 0n ? 'Received from ' : 'Paid to ', other];
+    case 'return':
+      return [change > 0n ? 'Payment returned by ' : 'Payment returned to ', other];
     case 'issue':
       return ['Issued by ', other];
     case 'redeem':
@@ -136,6 +138,14 @@ export function entryInWords({ kind, counterparty, amount: change, transaction, 
       return ['Hold for ', other, ' released'];
     case 'expiry':
       return [hold('Hold'), ' for ', other, ' expired'];
+    case 'issuer-freeze':
+      return ['Frozen by the issuer, ', other];
+    case 'issuer-thaw':
+      return ['Thawed by the issuer, ', other];
+    case 'consent-withdrawn':
+      return ['Consent withdrawn by the issuer, ', other];
+    case 'consent-given':
+      return ['Consent given by the issuer, ', other];
     default:
       return { open: 'Opened', freeze: 'Frozen', thaw: 'Thawed', close: 'Closed', rekey: 'Keys changed' }[kind];
   }

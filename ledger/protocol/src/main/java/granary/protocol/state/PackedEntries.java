@@ -1,10 +1,9 @@
-package granary.execution.ledger.history;
+package granary.protocol.state;
 
 import granary.protocol.codec.Bytes;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.crypto.Hash;
 import granary.protocol.crypto.HashDomain;
-import granary.protocol.state.Entry;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -57,7 +56,7 @@ public final class PackedEntries {
     }
 
     /** The entries' hashes, back to back. */
-    byte[] hashes() {
+    public byte[] hashes() {
         var hashes = new byte[count() * Hash.BYTES];
         HashDomain.ENTRY.hashEach(bytes.array(), starts, 0, count(), hashes);
         return hashes;

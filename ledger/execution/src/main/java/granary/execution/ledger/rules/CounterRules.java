@@ -1,0 +1,30 @@
+package granary.execution.ledger.rules;
+
+import granary.protocol.keys.Charge;
+import granary.protocol.keys.Claim;
+import granary.protocol.register.DailyCounters;
+import granary.protocol.register.RecordKey;
+import granary.protocol.state.Outcome;
+
+/** The rules of the charges that a claim makes on its member's daily counters. */
+final class CounterRules {
+    private CounterRules() {}
+
+    /** The claim must be known to be its member's. */
+    static Outcome charge(Claim claim, TransactionContext context) {
+        for (int i = 0; i < claim.charges().size(); i++) {
+            Charge charge = claim.charges().get(i);
+            var key = RecordKey.OfCounters.holding(claim.member(), charge.counter());
+            DailyCounters today = DailyCounters.at(context.ledgerMillis(), key, context.find(key));
+            long total = today.totalOf(charge.counter());
+            if (charge.amount() > 0 && charge.amount() > charge.limit() - total) {
+                return Outcome.OVER_LIMIT;
+            }
+            if (charge.amount() > 0 && total == 0 && today.counters().size() == DailyCounters.MAX_IN_GROUP) {
+                return Outcome.REGISTER_FULL;
+            }
+            context.put(today.with(charge.counter(), Math.max(0, total + charge.amount())));
+        }
+        return Outcome.SETTLED;
+    }
+}

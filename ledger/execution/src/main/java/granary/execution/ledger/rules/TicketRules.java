@@ -1,0 +1,66 @@
+package granary.execution.ledger.rules;
+
+import granary.protocol.register.TicketUse;
+import granary.protocol.state.Outcome;
+import granary.protocol.transaction.Origins;
+import granary.protocol.transaction.Ticket;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+
+/** The rule that of all the bodies with one {@link Ticket}, only the first runs. */
+public final class TicketRules {
+    /** How far ahead a ticket's deadline may be when it is used, and so the longest that its use takes a place in the register. */
+    static final long MAX_AHEAD_MILLIS = 24 * 3_600_000L;
+
+    private TicketRules() {}
+
+    /**
+     * Runs the operations if the ticket is free. The origin must have signed. The ticket is then used whatever their outcome, so a
+     * refusal is as final for a series of bodies as it is for one.
+     */
+    public static Outcome run(
+            VerifiedTransaction transaction,
+            Ticket ticket,
+            long ledgerMillis,
+            WorkingState state,
+            Supplier<Outcome> operations) {
+        long origin = transaction.key().origin();
+        OptionalInt asMember = Origins.member(origin, state.epoch());
+        int member = asMember.orElseGet(
+                () -> Objects.requireNonNull(state.account(origin)).member());
+        boolean isParty =
+                ticket.parties().contains(origin) || (asMember.isPresent() && managesAny(member, ticket, state));
+        if (!isParty
+                || ticket.deadlineMillis() < ledgerMillis
+                || ticket.deadlineMillis() > ledgerMillis + MAX_AHEAD_MILLIS) {
+            return Outcome.BAD_TICKET;
+        }
+        var use = new TicketUse(ticket.name(), ticket.deadlineMillis(), member, transaction.key());
+        if (state.get(use.key()) != null) {
+            return Outcome.TICKET_USED;
+        }
+        if (!hasPlace(transaction, member, state)) {
+            return Outcome.TICKETS_FULL;
+        }
+        state.put(use);
+        return operations.get();
+    }
+
+    private static boolean managesAny(int member, Ticket ticket, WorkingState state) {
+        return ticket.parties().stream()
+                .map(state::account)
+                .anyMatch(account -> account != null && account.member() == member);
+    }
+
+    /** As with holds, customers cannot use up the places: half are always the member's to give. */
+    private static boolean hasPlace(VerifiedTransaction transaction, int member, WorkingState state) {
+        int places = state.epoch().capacity().limitsOf(member).tickets();
+        UsedTickets used = state.tickets();
+        if (transaction.isSignedByMember(member, state.epoch())) {
+            return used.ofMember(member) < places;
+        }
+        return used.ofMember(member) < places / 2
+                && used.ofOrigin(transaction.key().origin()) < Math.ceilDiv(places, 25);
+    }
+}

@@ -1,0 +1,90 @@
+package granary.protocol.crypto;
+
+import granary.protocol.codec.Encodable;
+import granary.protocol.codec.LayoutReader;
+import granary.protocol.codec.LayoutWriter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * One Merkle proof for many leaves of a {@link MerkleTree}: the siblings that the leaves do not give themselves, level
+ * by level from the lowest, and from left to right in each.
+ */
+public record MerkleMultiPath(List<Hash> siblings) implements Encodable {
+    public static final MerkleMultiPath EMPTY = new MerkleMultiPath(List.of());
+
+    /** Gives the nodes of a tree. The leaves have level 0. */
+    public interface Nodes {
+        Hash at(int level, long index);
+    }
+
+    public MerkleMultiPath {
+        siblings = List.copyOf(siblings);
+    }
+
+    public static MerkleMultiPath read(LayoutReader in) {
+        return new MerkleMultiPath(in.each(in.i32(), Hash::read));
+    }
+
+    /** Proves the leaves with these indexes, which must rise, in a tree of so many leaves. */
+    public static MerkleMultiPath of(long[] indexes, long leaves, Nodes nodes) {
+        var siblings = new ArrayList<Hash>();
+        long[] at = indexes.clone();
+        int count = at.length;
+        int level = 0;
+        for (long last = leaves - 1; last > 0; last /= 2, level++) {
+            int parents = 0;
+            for (int i = 0; i < count; i++) {
+                if (isPaired(at, i, count)) {
+                    i++;
+                } else if ((at[i] ^ 1) <= last) {
+                    siblings.add(nodes.at(level, at[i] ^ 1));
+                }
+                at[parents++] = at[i] / 2;
+            }
+            count = parents;
+        }
+        return new MerkleMultiPath(siblings);
+    }
+
+    /** Whether the indexes rise, and the tree has these hashes there. The number of leaves must come from something signed. */
+    public boolean proves(long[] indexes, List<Hash> hashes, long leaves, Hash root) {
+        for (int i = 0; i < indexes.length; i++) {
+            if (indexes[i] <= (i == 0 ? -1 : indexes[i - 1]) || indexes[i] >= leaves) {
+                return false;
+            }
+        }
+        Iterator<Hash> given = siblings.iterator();
+        long[] at = indexes.clone();
+        Hash[] nodes = hashes.toArray(Hash[]::new);
+        int count = at.length;
+        for (long last = leaves - 1; last > 0; last /= 2) {
+            int parents = 0;
+            for (int i = 0; i < count; i++) {
+                Hash node = nodes[i];
+                if (isPaired(at, i, count)) {
+                    node = MerkleTree.join(node, nodes[++i]);
+                } else if ((at[i] ^ 1) <= last) {
+                    if (!given.hasNext()) {
+                        return false;
+                    }
+                    node = at[i] % 2 == 0 ? MerkleTree.join(node, given.next()) : MerkleTree.join(given.next(), node);
+                }
+                nodes[parents] = node;
+                at[parents++] = at[i] / 2;
+            }
+            count = parents;
+        }
+        return !given.hasNext() && (count == 0 || nodes[0].equals(root));
+    }
+
+    @Override
+    public void write(LayoutWriter out) {
+        out.i32(siblings.size()).each(siblings);
+    }
+
+    private static boolean isPaired(long[] indexes, int i, int count) {
+        return i + 1 < count && indexes[i + 1] == (indexes[i] ^ 1);
+    }
+}
