@@ -124,7 +124,7 @@ public final class GenesisFile {
             }
             // Another version's file may have other fields, so this comes before any complaint about those.
             JsonNode version = fields.path("protocol_version");
-            if (version.isInt() && version.intValue() != Genesis.PROTOCOL_VERSION) {
+            if (version.isInt() && !isKnown(version.intValue())) {
                 throw new OtherProtocolException(version.intValue());
             }
             JsonNode signatures = fields.remove(SIGNATURES);
@@ -153,7 +153,7 @@ public final class GenesisFile {
         Genesis genesis = signed.genesis();
         Capacity capacity = genesis.capacity();
         var document = new Document(
-                Genesis.PROTOCOL_VERSION,
+                genesis.version(),
                 genesis.network().toString(),
                 genesis.name(),
                 genesis.createdMillis(),
@@ -205,9 +205,12 @@ public final class GenesisFile {
         }
     }
 
+    private static boolean isKnown(int version) {
+        return version >= ProtocolVersions.FIRST && ProtocolVersions.runs(version);
+    }
+
     private static Genesis toGenesis(Document document, Volumes volumes) {
-        MalformedException.require(
-                document.protocolVersion() == Genesis.PROTOCOL_VERSION, "it is for another version of the protocol");
+        MalformedException.require(isKnown(document.protocolVersion()), "it is for another version of the protocol");
         var genesis = new Genesis(
                         document.name(),
                         document.createdMillis(),
@@ -222,6 +225,7 @@ public final class GenesisFile {
                                 committee(Layer.STORAGE, document.storage()),
                                 committee(Layer.EXECUTION, document.execution())),
                         new OpeningAccountsDigest(document.accounts(), fromHex(document.accountsHash(), Hash::read)))
+                .atVersion(document.protocolVersion())
                 .with(volumes);
         MalformedException.require(
                 genesis.network().toString().equals(document.network()),
