@@ -29,12 +29,33 @@ The limit binds the token's holder, and not the member: whoever has the member's
 
 They are records of the register, so snapshots, checkpoints, replay, audit and proofs needed no new code.
 A record for each counter would need a count for each member and a sweep, or tokens that have been replaced would use up the places for ever.
-Instead a member has 256 groups of 32, and a group's first charge of a day empties it. That is at most 135 kB of leaves for a member.
-Names are hashes, so with 3,000 counters in one day a group overflows on about one day in 15,000, by the Poisson distribution. The 33rd is then refused.
+Instead a member has 256 groups of 32, and a charge drops its group's counters whose days are long over. That is at most 200 kB of leaves for a member.
+Names are hashes, so with 3,000 counters in use a group overflows on about one day in 15,000, by the Poisson distribution. The 33rd is then refused.
 
-The day is UTC's. A window that slides would need each payment's time, and a time zone would put its rules into every executor. So a thief can take one limit just before midnight and another just after.
+A claim's count of charges shares a byte with its count of keys. A claim without charges therefore has the same bytes as before, and each charge adds 40.
 
-A claim's count of charges shares a byte with its count of keys. A claim without charges therefore has the same bytes as before, and each charge adds 24.
+## The time zone
+
+At first the day was UTC's. It ended at 19:00 at a Kansas elevator, in the middle of a harvest evening, so a token had two allowances in one working day.
+A zone's rules must stay out of the executors: two JVMs with different databases would sign different roots. The gateway therefore reckons the day, and the ledger must cope with gateways that reckon it differently.
+
+| A charge names | Verdict |
+|---|---|
+| Nothing, and the window slides | It needs each payment's time. Not built |
+| The zone's offset | When summer time ends, the day that began under the old offset ends at 23:00, and the next charge opens a day of one hour. Not built |
+| The day's number, as part of the counter's name | It needs no new rule, but two replicas that disagree use two counters. Not built |
+| The day's end | Two replicas whose midnights are an hour apart each start the counter afresh, every day. Not built |
+| The day's end, with a least length between two ends | It bounds the sum over many days, but one calendar day can still get two allowances. Not built |
+| **The day's beginning and end** | Chosen. Days that overlap share one total, whoever reckoned them |
+
+The rule knows nothing of 24 hours, so days of 23 and 25 need no case of their own. It errs in one direction only: while replicas disagree, two days can share one allowance.
+A refused charge does not prolong a counter, so a token that has run out gets a new allowance within two days. A thief can still take one limit just before midnight and another just after.
+
+The day is the one in which the transaction's window opens, and not the gateway's present. So a wrong clock, or an id that the caller dates ahead, cannot spend another day's allowance now.
+A payment that is signed before midnight and runs after it counts against the new day. Refusing it would have failed honest payments every night.
+Moving its day on by 24 hours would have made it overlap the day after a short one, so the ledger takes only the new day's beginning from it.
+
+`--zone` has no default. The machine's zone is UTC on most servers, which is the mistake that this corrects.
 
 ## Signatures that leave the gateway
 

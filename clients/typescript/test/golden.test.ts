@@ -74,12 +74,17 @@ test('charges and daily counters read and write as published', () => {
   const claim = decode(Claim, untagged);
   const group = decode(RegisterRecord, vector('daily-counters'));
 
+  const day = { beginsMillis: 1_799_992_800_000n, endsMillis: 1_800_079_200_000n };
   assert.deepEqual(claim.charges, [
-    { counter: 0x107n, amount: 250n, limit: 1000n },
-    { counter: -2n, amount: -5n, limit: 0n },
+    { counter: 0x107n, amount: 250n, limit: 1000n, day },
+    { counter: -2n, amount: -5n, limit: 0n, day },
   ]);
   assert.deepEqual(encode(Claim, claim), untagged);
-  assert.deepEqual(group.type === 'counters' && group.counters[0], { name: 0x107n, total: 250n });
+  assert.deepEqual(group.type === 'counters' && group.counters[0], {
+    name: 0x107n,
+    total: 250n,
+    endsMillis: day.endsMillis,
+  });
   assert.deepEqual(encode(RegisterRecord, group), vector('daily-counters'));
 });
 

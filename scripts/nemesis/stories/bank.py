@@ -102,7 +102,7 @@ def daily_limit(story: Any) -> None:
     """One token pays through two replicas. One is killed and restored to before the first payment, and every request is repeated at the other."""
     check, limit, (key,), day = "daily-limit-holds", 100, story.new_keys(1), time.time() // DAY_SECONDS
     (payer, payee), offices = story.open(key, 1_000_000, 0), [story.office(ISSUER, key[0]) for _ in range(2)]
-    token = offices[0].granary("gateway", "token", "create", story.ref(), "--may", "pay", "--daily", f"{ASSET}={limit}")[1]["token"]
+    token = offices[0].granary("gateway", "token", "create", story.ref(), "--may", "pay", "--daily", f"{ASSET}={limit}", "--zone", "UTC")[1]["token"]
     backup = shutil.copytree(offices[0].folder / "gateway", story.folder / "backup")
     shutil.copytree(backup, offices[1].folder / "gateway")
     orders = [(story.ref(), story.dice.randint(1, 25)) for _ in range(20)]

@@ -17,9 +17,9 @@ export const KeyLog = oneOf('key log', 0, ['requests', 'files', 'runs', 'tokens'
 
 /** What a transaction adds to one of its claimant's daily counters, which may not pass `limit`. */
 const Charge = checked(
-  struct({ counter: i64, amount: i64, limit: i64 }),
-  ({ limit }) => limit >= 0n,
-  "a charge's limit is not negative",
+  struct({ counter: i64, amount: i64, limit: i64, day: struct({ beginsMillis: i64, endsMillis: i64 }) }),
+  ({ limit, day }) => limit >= 0n && day.beginsMillis >= 0n && day.beginsMillis < day.endsMillis,
+  "a charge's limit is not negative, and its day ends after it begins",
 );
 
 const Claimant = struct({ member: u16, log: KeyLog, memberKey: publicKey, sinceMillis: i64 });

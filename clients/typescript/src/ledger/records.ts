@@ -149,9 +149,8 @@ export const RegisterRecord = union(
     counters: struct({
       member: u16,
       group: u8,
-      day: i32,
       counters: checked(
-        list(u8, struct({ name: i64, total: i64 })),
+        list(u8, struct({ name: i64, total: i64, endsMillis: i64 })),
         (all) => all.length <= 32,
         'a group has at most 32 counters',
       ),

@@ -73,7 +73,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
 
     @Test
     void aTokenForOneAccountIsRefusedByEveryRouteThatWouldShowAnother() {
-        String token = create("customer", new TokenGrant(Set.of(Permission.READ), Set.of(7L), Map.of(), Map.of()));
+        String token = create("customer", new TokenGrant(Set.of(Permission.READ), Set.of(7L), Map.of()));
         var served = new TreeSet<String>();
         described().forEach((route, operation) -> {
             boolean waits = operation.path("parameters").toString().contains("parameters/wait");
@@ -113,7 +113,7 @@ class GatewayAccessTest extends SilentLedgerFixture {
     @Test
     void aTokenEndsWhenItIsRevokedOrExpiresOrItsFileIsDamagedAndItsNameIsNotUsedAgain() throws IOException {
         String revoked = create("revoked", TokenGrant.unlimited(Permission.READ));
-        String damaged = create("damaged", new TokenGrant(Set.of(Permission.READ), Set.of(0L), Map.of(), Map.of()));
+        String damaged = create("damaged", new TokenGrant(Set.of(Permission.READ), Set.of(0L), Map.of()));
         String kept = config.tokens()
                 .create(
                         "kept",

@@ -7,6 +7,7 @@ import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.MerkleFrontier;
 import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Charge;
+import granary.protocol.keys.ChargeDay;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -33,12 +34,14 @@ public final class KeySamples {
     public static final Transaction NOTE = claimed(Transaction.signAlone(
             GENESIS, TransactionBody.note(GENESIS, Samples.body(6, 0).id(), claim(1)), MEMBER));
 
+    private static final ChargeDay DAY = new ChargeDay(1_799_992_800_000L, 1_800_079_200_000L);
     public static final Claim CHARGING =
-            CLAIM.withCharges(List.of(new Charge(0x107, 250, 1000), new Charge(-2, -5, 0)));
-    public static final DailyCounters COUNTERS = DailyCounters.at(
-                    NOW_MILLIS, RecordKey.OfCounters.holding(0, 0x107), null)
-            .with(0x107, 250)
-            .with(7, 1);
+            CLAIM.withCharges(List.of(new Charge(0x107, 250, 1000, DAY), new Charge(-2, -5, 0, DAY)));
+    public static final DailyCounters COUNTERS = new DailyCounters(
+            RecordKey.OfCounters.holding(0, 7),
+            List.of(
+                    new DailyCounters.Counter(0x107, 250, DAY.endsMillis()),
+                    new DailyCounters.Counter(7, 1, DAY.beginsMillis())));
 
     public static final RecordKey.OfKeyLog LOG = new RecordKey.OfKeyLog(0, KeyLog.FILES);
 

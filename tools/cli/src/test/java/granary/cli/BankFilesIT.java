@@ -192,7 +192,7 @@ class BankFilesIT extends GatewayFixture {
 
     @Test
     void aPaymentBeyondADailyLimitIsRejectedAndMayBeSentInAnotherFile() {
-        String options = "gateway token create daily --may pay --daily %s=25".formatted(USD);
+        String options = "gateway token create daily --may pay --daily %s=25 --zone UTC".formatted(USD);
         String token = granary(network.dir(), options.split(" ")).get("token").stringValue();
         List<Payment> later = List.of(new Payment("B", payee, "15.01"), new Payment("C", payee, "15"));
 

@@ -112,7 +112,8 @@ class GatewayTokensIT extends GatewayFixture {
     @Test
     void aDailyLimitCountsEveryWayToMoveValueOnceAndNoRefusal() {
         long holder = issue("NOK@44", 2, 44, "100.00");
-        GatewayCaller desk = callerWith("desk --may pay,issue --daily NOK@44=10.009 --daily UNIT@0=2000000");
+        GatewayCaller desk =
+                callerWith("desk --may pay,issue --daily NOK@44=10.009 --daily UNIT@0=2000000 --zone Asia/Kathmandu");
         String mint = "{'type': 'issue', 'to': %d, 'asset': 'NOK@44', 'amount': '6.00'}".formatted(holder);
         Map<String, JsonNode> draft = draftOf(move(82, 81, "1000000", "UNIT@0"));
 
@@ -129,11 +130,14 @@ class GatewayTokensIT extends GatewayFixture {
         }
         JsonNode refusal =
                 desk.signed(SIGN, draftOf(move(82, 81, "999681", "UNIT@0"))).problem("refused:over-limit");
-        callerWith("units --may pay --daily UNIT@0=5")
+        callerWith("units --may pay --daily UNIT@0=5 --zone UTC")
                 .signed(TRANSFERS, transfer(holder, 81, "0.01"))
                 .problem("not-granted");
 
         assertThat(refusal.findValue("draft")).isNull();
+        assertThat(desk.getWithToken("/v1/token").ok().get("daily").findValuesAsString("resets"))
+                .hasSize(2)
+                .allMatch(time -> time.endsWith("T18:15:00Z"));
         assertThat(desk.getWithToken("/v1/token").ok().get("daily").findValuesAsString("left"))
                 .containsExactly("999680", "4.00");
     }

@@ -1007,7 +1007,7 @@ class InterbankIT extends GatewayFixture {
         south.offerRouteTo(north);
         Files.writeString(
                 north.terminal.dir().resolve("token"),
-                south.token("daily --may route --daily %s=100".formatted(south.asset)));
+                south.token("daily --may route --daily %s=100 --zone UTC".formatted(south.asset)));
         GatewayCaller payer = north.caller("pay --may pay");
         long empty = north.open(north.asset, "");
 

@@ -28,7 +28,7 @@ abstract class ReplicasFixture extends GatewayFixture {
                 .json(ExitCode.DONE)
                 .get("token")
                 .asString();
-        dailyToken = member.offline("gateway token create daily --may pay --daily UNIT@0=1000")
+        dailyToken = member.offline("gateway token create daily --may pay --daily UNIT@0=1000 --zone UTC")
                 .json(ExitCode.DONE)
                 .get("token")
                 .asString();

@@ -3,6 +3,7 @@ package granary.backoffice.files;
 import granary.client.answer.Answer;
 import granary.protocol.keys.Charge;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -26,7 +27,7 @@ public interface Mandate {
     default void spend(long account, AssetId asset, BigDecimal amount) {}
 
     /** Returns what a payment's claim must charge. The amount has exactly its asset's scale. */
-    default List<Charge> chargesFor(AssetId asset, BigDecimal amount) {
+    default List<Charge> chargesFor(AssetId asset, BigDecimal amount, TransactionId id) {
         return List.of();
     }
 

@@ -236,7 +236,7 @@ final class PaymentPlan {
                 .map(route -> router.through(route, direct))
                 .orElse(direct)
                 .withClaim(attempt.claim(index, names.payment(payable.transfer(), pay.asked), pay.guards, Bytes.EMPTY)
-                        .withCharges(payer.mandate().chargesFor(payable.asset(), payable.amount())));
+                        .withCharges(payer.mandate().chargesFor(payable.asset(), payable.amount(), direct.id())));
     }
 
     /**

@@ -3,16 +3,21 @@ package granary.gateway.access;
 import granary.client.trade.Amounts;
 import granary.client.trade.ProofBundle;
 import granary.protocol.crypto.HashDomain;
+import granary.protocol.genesis.Timing;
 import granary.protocol.keys.Charge;
+import granary.protocol.keys.ChargeDay;
 import granary.protocol.keys.Claim;
 import granary.protocol.register.Asset;
 import granary.protocol.register.DailyCounters;
 import granary.protocol.register.RecordKey;
 import granary.protocol.register.RecordProof;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +34,28 @@ import tools.jackson.databind.node.ObjectNode;
  * @param sha256 the token's hash
  * @param byAsset is empty for a token without daily limits
  */
-public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset) {
+public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset, ZoneId zone, Timing timing) {
     private static final BigDecimal MOST = BigDecimal.valueOf(Long.MAX_VALUE);
 
-    /** Returns the charges for moving these amounts. Each must be above zero, and have exactly its asset's scale. */
-    public List<Charge> chargesFor(Map<AssetId, BigDecimal> amounts) {
+    public static DailyLimits of(String sha256, TokenGrant grant, Timing timing) {
+        return new DailyLimits(sha256, grant.daily(), grant.zone(), timing);
+    }
+
+    /** Returns the day in the token's zone that includes that time. It is shorter or longer when the clocks change. */
+    public ChargeDay dayOf(long timeMillis) {
+        LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), zone);
+        // Where clocks go back across midnight, the old date returns for a while after the new day has begun.
+        if (startOf(date.plusDays(1)) <= timeMillis) {
+            date = date.plusDays(1);
+        }
+        return new ChargeDay(Math.max(0, startOf(date)), startOf(date.plusDays(1)));
+    }
+
+    /**
+     * Returns the charges for moving these amounts by a transaction with that id. Each must be above zero, and have
+     * exactly its asset's scale. Their day is the one in which the id's window opens, so no clock has a say in it.
+     */
+    public List<Charge> chargesFor(Map<AssetId, BigDecimal> amounts, TransactionId id) {
         if (byAsset.isEmpty()) {
             return List.of();
         }
@@ -41,9 +63,10 @@ public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset) {
             throw new NotGrantedException(
                     "a token with daily limits may move at most %d assets at once".formatted(Claim.MAX_CHARGES));
         }
+        ChargeDay day = dayOf(Math.max(0, id.opensMillis(timing)));
         return new TreeMap<>(amounts)
                 .entrySet().stream()
-                        .map(each -> chargeFor(each.getKey(), each.getValue()))
+                        .map(each -> chargeFor(each.getKey(), each.getValue(), day))
                         .toList();
     }
 
@@ -63,11 +86,16 @@ public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset) {
         return limit;
     }
 
-    private Charge chargeFor(AssetId asset, BigDecimal amount) {
+    private long startOf(LocalDate date) {
+        return date.atStartOfDay(zone).toInstant().toEpochMilli();
+    }
+
+    private Charge chargeFor(AssetId asset, BigDecimal amount, ChargeDay day) {
         if (amount.unscaledValue().bitLength() >= Long.SIZE) {
             throw new NotGrantedException("that is more %s than any daily limit allows".formatted(asset));
         }
-        return new Charge(counterOf(asset), amount.unscaledValue().longValueExact(), limitOf(asset, amount.scale()));
+        return new Charge(
+                counterOf(asset), amount.unscaledValue().longValueExact(), limitOf(asset, amount.scale()), day);
     }
 
     /** An asset that is not defined yet is shown in its limit's own scale. */
@@ -80,8 +108,10 @@ public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset) {
                 .map(defined -> defined.goods().scale())
                 .orElseGet(() -> limitIn(byAsset, asset).scale());
         long ledgerMillis = proof.seal().timeMillis();
-        long used =
-                DailyCounters.at(ledgerMillis, key, proof.record().orElse(null)).totalOf(counterOf(asset));
+        DailyCounters.Counter counter = DailyCounters.at(
+                        ledgerMillis, key, proof.record().orElse(null))
+                .on(dayOf(ledgerMillis), counterOf(asset));
+        long used = counter.total();
         long limit = limitOf(asset, scale);
         json.put("asset", asset.toString())
                 .put("limit", Amounts.format(limit, scale))
@@ -89,8 +119,9 @@ public record DailyLimits(String sha256, Map<AssetId, BigDecimal> byAsset) {
                 .put("left", Amounts.format(Math.max(0, limit - used), scale))
                 .put(
                         "resets",
-                        Instant.ofEpochMilli(DailyCounters.resetAfter(ledgerMillis))
+                        Instant.ofEpochMilli(dayOf(counter.endsMillis() - 1).endsMillis())
                                 .toString())
+                .put("zone", zone.getId())
                 .put("counter", Long.toString(counterOf(asset)))
                 .put("height", proof.seal().height());
         if (mayShow.test(proof)) {

@@ -4,6 +4,8 @@ import granary.protocol.codec.MalformedException;
 import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,9 @@ public record IssuedToken(
         json.set("accounts", accounts.isEmpty() ? json.stringNode(UNLIMITED) : accounts);
         json.set("ceilings", toJson(grant.ceilings()));
         json.set("daily", toJson(grant.daily()));
+        if (!grant.daily().isEmpty()) {
+            json.put("zone", grant.zone().getId());
+        }
         return json.put("made", made.toString())
                 .put("expires", expires.map(Instant::toString).orElse(null))
                 .put("revoked", revoked.map(Instant::toString).orElse(null));
@@ -49,9 +54,11 @@ public record IssuedToken(
 
     /** Every field must be there and of its type, so that damage to the file cannot lift a limit. */
     static IssuedToken read(String name, JsonNode json) {
-        boolean isOfRelease02 = json.has("may") && !json.has("rights");
+        // Until release 0.5 a token had one of four levels.
+        boolean isWithoutRights = json.has("may") && !json.has("rights");
+        Map<AssetId, BigDecimal> daily = isWithoutRights ? Map.of() : amounts(json.required("daily"));
         var grant = new TokenGrant(
-                (isOfRelease02
+                (isWithoutRights
                                 ? Stream.of(json.get("may"))
                                 : json.required("rights").asArray().valueStream())
                         .map(right -> Permission.valueOf(right.stringValue().toUpperCase(Locale.ROOT)))
@@ -61,7 +68,10 @@ public record IssuedToken(
                         .map(JsonNode::longValue)
                         .collect(Collectors.toSet()),
                 amounts(json.required("ceilings")),
-                isOfRelease02 ? Map.of() : amounts(json.required("daily")));
+                daily,
+                daily.isEmpty()
+                        ? ZoneOffset.UTC
+                        : ZoneId.of(json.required("zone").stringValue()));
         return new IssuedToken(
                 name,
                 json.required("sha256").stringValue(),

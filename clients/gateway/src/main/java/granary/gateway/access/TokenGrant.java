@@ -15,6 +15,8 @@ import granary.protocol.register.ReturnedPayment;
 import granary.protocol.register.TicketUse;
 import granary.protocol.transaction.AssetId;
 import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,9 +30,14 @@ import java.util.stream.Stream;
  * @param accounts the only accounts that the token may read and sign for, or empty for all
  * @param ceilings the most of each asset that one request may move, or empty for any amount of any asset
  * @param daily the same for all the requests of one day of ledger time
+ * @param zone where that day runs from midnight to midnight
  */
 public record TokenGrant(
-        Set<Permission> rights, Set<Long> accounts, Map<AssetId, BigDecimal> ceilings, Map<AssetId, BigDecimal> daily) {
+        Set<Permission> rights,
+        Set<Long> accounts,
+        Map<AssetId, BigDecimal> ceilings,
+        Map<AssetId, BigDecimal> daily,
+        ZoneId zone) {
     public TokenGrant {
         accounts = Set.copyOf(accounts);
         ceilings = Map.copyOf(ceilings);
@@ -44,8 +51,13 @@ public record TokenGrant(
                 "a token with limits may not rekey, since keys of its own would have none");
     }
 
+    /** Makes a grant without daily limits. */
+    public TokenGrant(Set<Permission> rights, Set<Long> accounts, Map<AssetId, BigDecimal> ceilings) {
+        this(rights, accounts, ceilings, Map.of(), ZoneOffset.UTC);
+    }
+
     public static TokenGrant unlimited(Permission right) {
-        return new TokenGrant(Set.of(right), Set.of(), Map.of(), Map.of());
+        return new TokenGrant(Set.of(right), Set.of(), Map.of());
     }
 
     public boolean may(Permission right) {

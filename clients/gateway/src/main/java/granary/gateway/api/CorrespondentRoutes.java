@@ -97,7 +97,7 @@ public record CorrespondentRoutes(
             }
         });
         String signature = HexFormat.of().formatHex(signer.sign().encode());
-        var charges = new SignatureCharges(services, call.dailyLimits(), moved);
+        var charges = new SignatureCharges(services, services.dailyLimits(call), moved);
         charges.charge(call).ifPresent(use -> charges.giveBackUnpaid(caller, use));
         call.answer(Json.object().put("signature", signature));
     }

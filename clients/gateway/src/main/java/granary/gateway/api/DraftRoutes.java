@@ -93,7 +93,8 @@ public record DraftRoutes(GatewayServices services, Wallet wallet) implements Ro
         ConsentRight.require(call.grant(), draft.body(), signers, services.proofBundle(call));
         call.logSignatures(draft.keys());
         Draft signed = draft.signedBy(signers);
-        var _ = new SignatureCharges(services, call.dailyLimits(), Map.of(draft.key(), spending.totals())).charge(call);
+        var _ = new SignatureCharges(services, services.dailyLimits(call), Map.of(draft.key(), spending.totals()))
+                .charge(call);
         explain(call, signed);
     }
 

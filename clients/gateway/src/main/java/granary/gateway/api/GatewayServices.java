@@ -2,6 +2,7 @@ package granary.gateway.api;
 
 import granary.client.GranaryClient;
 import granary.client.trade.ProofBundle;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Problem;
 import granary.gateway.keys.KeyLogs;
@@ -51,6 +52,10 @@ public record GatewayServices(
                     call.grant().requireAccount(account.number());
                     return whole.entry(account, sequence);
                 });
+    }
+
+    DailyLimits dailyLimits(ApiCall call) {
+        return call.dailyLimits(genesis().timing());
     }
 
     int memberNumbered(long number) {

@@ -97,7 +97,10 @@ final class OperationsRequest implements PaymentRequest {
             // This throws, and names those who have not signed.
             var _ = draft.signedBy(signers).transaction();
         }
-        Claim charging = stamp.claim().withCharges(call.dailyLimits().chargesFor(spending.totals()));
+        Claim charging = stamp.claim()
+                .withCharges(means.services()
+                        .dailyLimits(call)
+                        .chargesFor(spending.totals(), draft.body().id()));
         Optional<Claim> claim = mayTakeOtherNumbers(operations, proofBundle)
                 ? numberClaims.secure(numbers.chosen()).map(guards -> yieldingNumbers(charging, guards))
                 : Optional.of(charging);

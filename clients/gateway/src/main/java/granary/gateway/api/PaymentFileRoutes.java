@@ -15,6 +15,7 @@ import granary.backoffice.iso20022.StatusReport;
 import granary.client.answer.Answer;
 import granary.client.interbank.RouteFile;
 import granary.client.sign.Wallet;
+import granary.gateway.access.DailyLimits;
 import granary.gateway.access.SpendingTotal;
 import granary.gateway.http.ApiCall;
 import granary.gateway.http.Json;
@@ -25,6 +26,7 @@ import granary.gateway.http.RequestClass;
 import granary.gateway.http.RouteGroup;
 import granary.protocol.keys.Charge;
 import granary.protocol.transaction.AssetId;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.config.RoutesConfig;
 import java.math.BigDecimal;
@@ -49,9 +51,9 @@ public record PaymentFileRoutes(
     private static final String MESSAGE = "/v1/payment-files/<message_id>";
     private static final String PAYMENT = "/v1/accounts/{number}/end-to-end-ids/<end_to_end_id>";
 
-    private record TokenMandate(ApiCall call, SpendingTotal spending) implements Mandate {
-        TokenMandate(ApiCall call) {
-            this(call, new SpendingTotal(call.grant()));
+    private record TokenMandate(ApiCall call, DailyLimits dailyLimits, SpendingTotal spending) implements Mandate {
+        TokenMandate(ApiCall call, DailyLimits dailyLimits) {
+            this(call, dailyLimits, new SpendingTotal(call.grant()));
         }
 
         @Override
@@ -70,8 +72,8 @@ public record PaymentFileRoutes(
         }
 
         @Override
-        public List<Charge> chargesFor(AssetId asset, BigDecimal amount) {
-            return call.dailyLimits().chargesFor(Map.of(asset, amount));
+        public List<Charge> chargesFor(AssetId asset, BigDecimal amount, TransactionId id) {
+            return dailyLimits.chargesFor(Map.of(asset, amount), id);
         }
 
         @Override
@@ -119,7 +121,7 @@ public record PaymentFileRoutes(
                         wallet,
                         ibans.get(),
                         routeFile.read(),
-                        new TokenMandate(call),
+                        new TokenMandate(call, services.dailyLimits(call)),
                         Clock.system(ZoneId.systemDefault()),
                         call::timeLeft)
                 .pay(file);
@@ -160,7 +162,7 @@ public record PaymentFileRoutes(
     }
 
     private FileEnquiry enquiry(ApiCall call) {
-        return new FileEnquiry(log, ibans.get(), new TokenMandate(call), call::timeLeft);
+        return new FileEnquiry(log, ibans.get(), new TokenMandate(call, services.dailyLimits(call)), call::timeLeft);
     }
 
     private static JsonNode tree(Map<String, Object> found) {

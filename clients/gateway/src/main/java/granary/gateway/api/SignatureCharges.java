@@ -17,11 +17,11 @@ import granary.protocol.keys.Claim;
 import granary.protocol.keys.KeyLog;
 import granary.protocol.keys.PaymentKey;
 import granary.protocol.keys.log.KeyUse;
-import granary.protocol.register.DailyCounters;
 import granary.protocol.state.Outcome;
 import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Transaction;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import granary.protocol.transaction.TransactionKey;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,8 +65,10 @@ final class SignatureCharges {
 
     /** Throws unless the amounts have been charged. Returns the note's use if it was this call that charged them. */
     Optional<KeyUse> charge(ApiCall call) {
-        List<Charge> charges = chargesFor(moved.values().stream());
-        if (charges.isEmpty() || log.view(call::timeLeft).find(key("charge")).isPresent()) {
+        Map<AssetId, BigDecimal> sums = sumsOf(moved.values().stream());
+        if (limits.byAsset().isEmpty()
+                || sums.isEmpty()
+                || log.view(call::timeLeft).find(key("charge")).isPresent()) {
             return Optional.empty();
         }
         PaymentKey guard = key("charge");
@@ -77,10 +80,10 @@ final class SignatureCharges {
                         call::timeLeft,
                         attempt -> note(
                                 attempt,
-                                attempt.view().find(guard).isPresent()
+                                id -> attempt.view().find(guard).isPresent()
                                         ? attempt.claim(0, KeyedNote.NO_CONTENT)
                                         : attempt.claim(0, KeyedNote.NO_CONTENT, List.of(guard), Bytes.EMPTY)
-                                                .withCharges(charges)))
+                                                .withCharges(limits.chargesFor(sums, id))))
                 .getFirst();
         if (!(answer instanceof KeyAnswer.Used(KeyUse use, var own))) {
             throw Problem.UNANSWERED.because("the ledger did not count this against the token's daily limit in time");
@@ -114,38 +117,42 @@ final class SignatureCharges {
                                     answer instanceof Answer.Refused || answer instanceof Answer.Expired)));
         }
         Thread.startVirtualThread(() -> giveBack(
-                chargesFor(unpaid.entrySet().stream()
+                sumsOf(unpaid.entrySet().stream()
                         .filter(each -> each.getValue().join())
                         .map(each -> moved.getOrDefault(each.getKey(), Map.of()))),
-                DailyCounters.resetAfter(charged.timeMillis()) - 1));
+                limits.dayOf(charged.timeMillis()).endsMillis() - 1));
     }
 
     /** On a later day the note would take from what other payments have used. */
-    private void giveBack(List<Charge> charges, long dayEndsMillis) {
-        if (charges.isEmpty()) {
+    private void giveBack(Map<AssetId, BigDecimal> sums, long dayEndsMillis) {
+        if (sums.isEmpty()) {
             return;
         }
-        List<Charge> back = charges.stream()
-                .map(charge -> new Charge(charge.counter(), -charge.amount(), charge.limit()))
-                .toList();
         try {
             var _ = log.use(List.of(key("charge given back")), PaymentKeys.within(PATIENCE), attempt -> {
                 Claim claim = attempt.claim(0, KeyedNote.NO_CONTENT);
                 return note(
                         attempt,
-                        attempt.hasLapsed(dayEndsMillis)
+                        id -> attempt.hasLapsed(dayEndsMillis)
                                 ? claim
-                                : attempt.notAfter(claim.withCharges(back), dayEndsMillis));
+                                : attempt.notAfter(
+                                        claim.withCharges(reversed(limits.chargesFor(sums, id))), dayEndsMillis));
             });
         } catch (TradeException e) {
             LOG.warn("Payments that never ran still count against a token's daily limit: {}", e.getMessage());
         }
     }
 
-    private List<Charge> chargesFor(Stream<Map<AssetId, BigDecimal>> bodies) {
+    private static List<Charge> reversed(List<Charge> charges) {
+        return charges.stream()
+                .map(charge -> new Charge(charge.counter(), -charge.amount(), charge.limit(), charge.day()))
+                .toList();
+    }
+
+    private static Map<AssetId, BigDecimal> sumsOf(Stream<Map<AssetId, BigDecimal>> bodies) {
         var sums = new HashMap<AssetId, BigDecimal>();
         bodies.forEach(body -> body.forEach((asset, amount) -> sums.merge(asset, amount, BigDecimal::add)));
-        return limits.chargesFor(sums);
+        return sums;
     }
 
     private PaymentKey key(String kind) {
@@ -157,7 +164,8 @@ final class SignatureCharges {
                 .key(kind, out -> out.text(limits.sha256()).each(bodies));
     }
 
-    private List<Transaction> note(Attempt attempt, Claim claim) {
-        return attempt.signNotes(List.of(TransactionBody.note(services.genesis(), attempt.newId(), claim)));
+    private List<Transaction> note(Attempt attempt, Function<TransactionId, Claim> claim) {
+        TransactionId id = attempt.newId();
+        return attempt.signNotes(List.of(TransactionBody.note(services.genesis(), id, claim.apply(id))));
     }
 }

@@ -34,7 +34,8 @@ public record TokenRoutes(GatewayServices services) implements RouteGroup {
         new TreeMap<>(grant.ceilings())
                 .forEach((asset, most) ->
                         ceilings.addObject().put("asset", asset.toString()).put("limit", most.toPlainString()));
-        ArrayNode daily = call.dailyLimits().standing(services.member(), services.proofBundle(call), grant::mayRead);
+        ArrayNode daily =
+                services.dailyLimits(call).standing(services.member(), services.proofBundle(call), grant::mayRead);
         call.answer(json.set("daily", daily));
     }
 }

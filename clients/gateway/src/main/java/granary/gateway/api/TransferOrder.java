@@ -12,6 +12,7 @@ import granary.protocol.transaction.AssetId;
 import granary.protocol.transaction.Operation;
 import granary.protocol.transaction.Origins;
 import granary.protocol.transaction.TransactionBody;
+import granary.protocol.transaction.TransactionId;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +51,15 @@ record TransferOrder(long from, long to, String amount, Optional<AssetId> asset,
         long minorUnits = Amounts.parse(amount, payer.scale());
         BigDecimal moved = BigDecimal.valueOf(minorUnits, payer.scale());
         spending.add(from, payer.asset(), moved);
+        TransactionId id = labels.id().orElse(stamp.id());
         return new TransactionBody(
                 TransactionBody.networkTag(genesis),
-                labels.id().orElse(stamp.id()),
+                id,
                 from,
                 payer.signers().stream().map(Signer::publicKey).toList(),
                 List.of(new Operation.Transfer(from, to, minorUnits)),
                 labels.reference(),
                 labels.memo(),
-                stamp.claim().withCharges(daily.chargesFor(Map.of(payer.asset(), moved))));
+                stamp.claim().withCharges(daily.chargesFor(Map.of(payer.asset(), moved), id)));
     }
 }

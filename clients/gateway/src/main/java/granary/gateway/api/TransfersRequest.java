@@ -117,7 +117,8 @@ final class TransfersRequest implements PaymentRequest {
         stamps.forEach((place, stamp) -> orSetAside(List.of(place), begun, () -> {
             TransferOrder order = orders.get(place);
             PayerReader.Payer payer = payer(known, order.from());
-            TransactionBody direct = order.body(payer, means.genesis(), spending, call.dailyLimits(), stamp);
+            TransactionBody direct = order.body(
+                    payer, means.genesis(), spending, means.services().dailyLimits(call), stamp);
             AssetId wanted = payeeAssets.getOrDefault(order.to(), payer.asset());
             router.between(payer.asset(), wanted).ifPresent(taken -> routed.put(place, taken));
             Optional<Route> route = router.find(Route.paymentIn(direct), payer.asset(), wanted);

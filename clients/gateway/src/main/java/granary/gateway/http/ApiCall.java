@@ -6,6 +6,7 @@ import granary.gateway.access.DailyLimits;
 import granary.gateway.access.TokenGrant;
 import granary.protocol.codec.MalformedException;
 import granary.protocol.genesis.Epoch;
+import granary.protocol.genesis.Timing;
 import granary.protocol.transaction.TransactionKey;
 import io.javalin.http.Context;
 import java.io.BufferedWriter;
@@ -112,8 +113,8 @@ public final class ApiCall {
         return notes.caller().grant();
     }
 
-    public DailyLimits dailyLimits() {
-        return new DailyLimits(notes.caller().sha256(), grant().daily());
+    public DailyLimits dailyLimits(Timing timing) {
+        return DailyLimits.of(notes.caller().sha256(), grant(), timing);
     }
 
     /** Returns whether the caller's token has neither been revoked nor expired since the request began. */

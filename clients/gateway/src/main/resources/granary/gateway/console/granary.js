@@ -3402,9 +3402,9 @@ function formatAmount(minorUnits, places) {
 // src/ledger/claim.ts
 var KeyLog = oneOf("key log", 0, ["requests", "files", "runs", "tokens"]);
 var Charge = checked(
-  struct({ counter: i64, amount: i64, limit: i64 }),
-  ({ limit }) => limit >= 0n,
-  "a charge's limit is not negative"
+  struct({ counter: i64, amount: i64, limit: i64, day: struct({ beginsMillis: i64, endsMillis: i64 }) }),
+  ({ limit, day }) => limit >= 0n && day.beginsMillis >= 0n && day.beginsMillis < day.endsMillis,
+  "a charge's limit is not negative, and its day ends after it begins"
 );
 var Claimant = struct({ member: u16, log: KeyLog, memberKey: publicKey, sinceMillis: i64 });
 var Name = fixed(16);
@@ -3852,9 +3852,8 @@ var RegisterRecord = union(
     counters: struct({
       member: u16,
       group: u8,
-      day: i32,
       counters: checked(
-        list(u8, struct({ name: i64, total: i64 })),
+        list(u8, struct({ name: i64, total: i64, endsMillis: i64 })),
         (all) => all.length <= 32,
         "a group has at most 32 counters"
       )

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import granary.protocol.codec.MalformedException;
+import granary.protocol.transaction.AssetId;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +40,21 @@ class IssuedTokenTest {
         assertThat(Permission.listed(old.grant().rights(), ",")).isEqualTo(rights);
         assertThat(old.grant().shortName()).isEqualTo(may);
         assertThat(IssuedToken.read("old", old.toJson())).isEqualTo(old);
+    }
+
+    @Test
+    void aDailyLimitIsStoredWithItsZoneAndIsDamagedWithoutIt() {
+        var grant = new TokenGrant(
+                Set.of(Permission.PAY),
+                Set.of(),
+                Map.of(),
+                Map.of(AssetId.parse("USD@40"), BigDecimal.TEN),
+                ZoneId.of("America/Chicago"));
+        var daily = new IssuedToken("desk", "00", grant, Instant.EPOCH, Optional.empty(), Optional.empty());
+
+        assertThat(IssuedToken.read("desk", daily.toJson())).isEqualTo(daily);
+        assertThatThrownBy(() -> IssuedToken.read("desk", daily.toJson().without("zone")))
+                .hasMessageContaining("zone");
     }
 
     @Test

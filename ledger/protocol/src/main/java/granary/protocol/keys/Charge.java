@@ -12,17 +12,17 @@ import granary.protocol.codec.MalformedException;
  * @param amount is negative to give back what an earlier charge took
  * @param limit the most that the counter may then stand at
  */
-public record Charge(long counter, long amount, long limit) implements Encodable {
+public record Charge(long counter, long amount, long limit, ChargeDay day) implements Encodable {
     public Charge {
         MalformedException.require(limit >= 0, "a charge's limit is not negative");
     }
 
     public static Charge read(LayoutReader in) {
-        return new Charge(in.i64(), in.i64(), in.i64());
+        return new Charge(in.i64(), in.i64(), in.i64(), ChargeDay.read(in));
     }
 
     @Override
     public void write(LayoutWriter out) {
-        out.i64(counter).i64(amount).i64(limit);
+        out.i64(counter).i64(amount).i64(limit).put(day);
     }
 }

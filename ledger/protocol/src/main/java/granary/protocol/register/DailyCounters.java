@@ -4,26 +4,28 @@ import granary.protocol.codec.Encodable;
 import granary.protocol.codec.LayoutReader;
 import granary.protocol.codec.LayoutWriter;
 import granary.protocol.codec.MalformedException;
+import granary.protocol.keys.ChargeDay;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the 256 groups of a member's daily counters, as of the last day on which it was charged. The first charge of a
- * later day replaces them all, so nothing has to be swept, and a counter that is no longer used takes no place.
+ * One of the 256 groups of a member's daily counters. A charge drops the group's counters whose days are long over, so
+ * nothing has to be swept, and a counter that is no longer used takes no place.
  *
- * @param day whole days of ledger time since 1970, in UTC
  * @param counters those that stand above zero, in the order in which they rose above it
  */
-public record DailyCounters(RecordKey.OfCounters key, int day, List<Counter> counters) implements RegisterRecord {
+public record DailyCounters(RecordKey.OfCounters key, List<Counter> counters) implements RegisterRecord {
     public static final int MAX_IN_GROUP = 32;
 
-    private static final long DAY_MILLIS = 86_400_000;
+    /** A counter is kept for this long after its end, which is as long as any day in any zone that could overlap it. */
+    private static final long KEPT_MILLIS = 26 * 3_600_000;
 
-    public record Counter(long name, long total) implements Encodable {
+    /** @param endsMillis the latest end among the days of the charges that it has added up */
+    public record Counter(long name, long total, long endsMillis) implements Encodable {
         @Override
         public void write(LayoutWriter out) {
-            out.i64(name).i64(total);
+            out.i64(name).i64(total).i64(endsMillis);
         }
     }
 
@@ -34,46 +36,52 @@ public record DailyCounters(RecordKey.OfCounters key, int day, List<Counter> cou
 
     /** Returns the group as it stands at that ledger time, given what the register holds under its key. */
     public static DailyCounters at(long ledgerMillis, RecordKey.OfCounters key, @Nullable RegisterRecord filed) {
-        int day = Math.toIntExact(Math.floorDiv(ledgerMillis, DAY_MILLIS));
-        return filed instanceof DailyCounters group && group.day == day
-                ? group
-                : new DailyCounters(key, day, List.of());
-    }
-
-    /** Returns the first ledger time after this one at which every counter is back at zero. */
-    public static long resetAfter(long ledgerMillis) {
-        return (Math.floorDiv(ledgerMillis, DAY_MILLIS) + 1) * DAY_MILLIS;
+        var kept = new ArrayList<Counter>(filed instanceof DailyCounters group ? group.counters : List.of());
+        kept.removeIf(each -> each.endsMillis <= ledgerMillis - KEPT_MILLIS);
+        return new DailyCounters(key, kept);
     }
 
     static DailyCounters read(RecordKey.OfCounters key, LayoutReader in) {
-        return new DailyCounters(key, in.i32(), in.each(in.u8(), item -> new Counter(item.i64(), item.i64())));
+        return new DailyCounters(key, in.each(in.u8(), item -> new Counter(item.i64(), item.i64(), item.i64())));
     }
 
-    public long totalOf(long counter) {
-        int place = placeOf(counter);
-        return place < 0 ? 0 : counters.get(place).total;
+    /**
+     * Returns the counter as a charge of that day finds it. Days that overlap share one total, so signers that disagree
+     * about midnight can lose an allowance, but never gain one.
+     */
+    public Counter on(ChargeDay day, long name) {
+        int place = placeOf(name);
+        if (place < 0 || counters.get(place).endsMillis <= day.beginsMillis()) {
+            return new Counter(name, 0, day.endsMillis());
+        }
+        Counter shared = counters.get(place);
+        return new Counter(name, shared.total, Math.max(shared.endsMillis, day.endsMillis()));
     }
 
-    public DailyCounters with(long counter, long total) {
+    public boolean hasRoomFor(long name) {
+        return counters.size() < MAX_IN_GROUP || placeOf(name) >= 0;
+    }
+
+    public DailyCounters with(Counter counter) {
         var changed = new ArrayList<>(counters);
-        int place = placeOf(counter);
+        int place = placeOf(counter.name);
         if (place < 0) {
-            changed.add(new Counter(counter, total));
+            changed.add(counter);
         } else {
-            changed.set(place, new Counter(counter, total));
+            changed.set(place, counter);
         }
         changed.removeIf(each -> each.total == 0);
-        return new DailyCounters(key, day, changed);
+        return new DailyCounters(key, changed);
     }
 
     @Override
     public void write(LayoutWriter out) {
-        out.put(key).i32(day).u8(counters.size()).each(counters);
+        out.put(key).u8(counters.size()).each(counters);
     }
 
-    private int placeOf(long counter) {
+    private int placeOf(long name) {
         for (int place = 0; place < counters.size(); place++) {
-            if (counters.get(place).name == counter) {
+            if (counters.get(place).name == name) {
                 return place;
             }
         }

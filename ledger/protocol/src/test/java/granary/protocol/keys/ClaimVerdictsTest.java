@@ -175,14 +175,15 @@ class ClaimVerdictsTest {
 
     @Test
     void aClaimHasAtMostEightChargesWhichCostOnlyTheirOwnBytes() {
-        var charge = new Charge(1, 2, 3);
+        var charge = new Charge(1, 2, 3, new ChargeDay(0, 1));
         Claim most = claim(8).withCharges(Collections.nCopies(8, charge));
 
         assertThat(LayoutReader.decode(most.encode(), Claim::read)).isEqualTo(most);
-        assertThat(most.encode()).hasSize(claim(8).encode().length + 8 * 24);
+        assertThat(most.encode()).hasSize(claim(8).encode().length + 8 * 40);
         assertThatThrownBy(() -> CLAIM.withCharges(Collections.nCopies(9, charge)))
                 .hasMessageContaining("8 charges");
-        assertThatThrownBy(() -> new Charge(1, 2, -1)).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> new Charge(1, 2, -1, charge.day())).isInstanceOf(MalformedException.class);
+        assertThatThrownBy(() -> new ChargeDay(5, 5)).isInstanceOf(MalformedException.class);
     }
 
     private static Claim with(List<PaymentKey> keys, int detailBytes) {

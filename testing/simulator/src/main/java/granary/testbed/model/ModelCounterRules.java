@@ -14,13 +14,24 @@ final class ModelCounterRules {
 
     static void charge(int member, Charge charge, ModelTransaction attempt, ModelBlockTime moment) throws ModelRefusal {
         var key = new RecordKey.OfCounters(member, Math.floorMod(charge.counter(), 256));
-        int day = (int) TimeUnit.MILLISECONDS.toDays(moment.timeMillis());
+        long now = moment.timeMillis();
         var totals = new LinkedHashMap<Long, BigInteger>();
-        attempt.find(key)
-                .map(DailyCounters.class::cast)
-                .filter(group -> group.day() == day)
-                .ifPresent(group ->
-                        group.counters().forEach(each -> totals.put(each.name(), BigInteger.valueOf(each.total()))));
+        var ends = new LinkedHashMap<Long, Long>();
+        attempt.find(key).map(DailyCounters.class::cast).stream()
+                .flatMap(group -> group.counters().stream())
+                .filter(each -> now - each.endsMillis() < TimeUnit.HOURS.toMillis(26))
+                .forEach(each -> {
+                    totals.put(each.name(), BigInteger.valueOf(each.total()));
+                    ends.put(each.name(), each.endsMillis());
+                });
+
+        boolean isLate = charge.day().endsMillis() <= now;
+        long begins = isLate ? charge.day().endsMillis() : charge.day().beginsMillis();
+        long counterEnds = ends.getOrDefault(charge.counter(), 0L);
+        if (counterEnds <= begins && counterEnds <= now) {
+            totals.put(charge.counter(), BigInteger.ZERO);
+        }
+        ends.merge(charge.counter(), isLate ? now + 1 : charge.day().endsMillis(), Math::max);
 
         BigInteger after = totals.merge(charge.counter(), BigInteger.valueOf(charge.amount()), BigInteger::add);
         ModelRefusal.unless(
@@ -29,10 +40,9 @@ final class ModelCounterRules {
         ModelRefusal.unless(totals.size() <= 32, Outcome.REGISTER_FULL);
         attempt.put(new DailyCounters(
                 key,
-                day,
                 totals.entrySet().stream()
                         .map(each -> new DailyCounters.Counter(
-                                each.getKey(), each.getValue().longValueExact()))
+                                each.getKey(), each.getValue().longValueExact(), ends.getOrDefault(each.getKey(), 0L)))
                         .toList()));
     }
 }

@@ -27,8 +27,11 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -105,9 +108,16 @@ final class TokenCommand extends BaseCommand {
         @Option(
                 names = "--daily",
                 paramLabel = "ASSET=AMOUNT",
-                description = "The most that it may move in a day, from 00:00 UTC, through all your gateways together."
+                description = "The most that it may move in a day of --zone, through all your gateways together."
                         + " Repeat it for each asset: a token with daily limits moves no other.")
         List<String> daily = new ArrayList<>();
+
+        @Option(
+                names = "--zone",
+                paramLabel = "ZONE",
+                description = "The time zone at whose midnight --daily starts again, such as America/Chicago or UTC.")
+        @Nullable
+        String zone;
 
         @Option(names = "--expires", paramLabel = "TIME", description = "When it ends, " + TimeArgument.FORMS + ".")
         @Nullable
@@ -119,7 +129,7 @@ final class TokenCommand extends BaseCommand {
                 throw new SetupException("--may takes read, send, route, pay, open, freeze, issue, rekey or sign");
             }
             var grant = new TokenGrant(
-                    Set.copyOf(rights), accounts(), amounts("--ceiling", ceilings), amounts("--daily", daily));
+                    Set.copyOf(rights), accounts(), amounts("--ceiling", ceilings), amounts("--daily", daily), zone());
             if (!(ceilings.isEmpty() && daily.isEmpty())
                     && Stream.of(Permission.ROUTE, Permission.PAY, Permission.ISSUE)
                             .noneMatch(grant::may)) {
@@ -133,6 +143,22 @@ final class TokenCommand extends BaseCommand {
             String token = config.tokens().create(name, grant, end);
             common.print(Map.of("name", name, "token", token), token);
             return ExitCode.DONE;
+        }
+
+        /** There is no default, since a server's own zone is seldom that of its users. */
+        private ZoneId zone() {
+            if (daily.isEmpty() != (zone == null)) {
+                throw new SetupException(
+                        "--daily and --zone go together, as in --daily USD@41=5000.00 --zone America/Chicago");
+            }
+            try {
+                return zone == null ? ZoneOffset.UTC : ZoneId.of(zone);
+            } catch (DateTimeException e) {
+                throw new SetupException(
+                        "--zone takes a name such as America/Chicago or UTC, and not "
+                                + SafeText.quoted(String.valueOf(zone)),
+                        e);
+            }
         }
 
         /** Only leaving the option out gives every account. A script's list can be empty by mistake. */
@@ -174,7 +200,8 @@ final class TokenCommand extends BaseCommand {
                         Permission.listed(grant.rights(), ","),
                         listed(new TreeSet<>(grant.accounts()), "all"),
                         listed(new TreeMap<>(grant.ceilings()).entrySet(), "none"),
-                        listed(new TreeMap<>(grant.daily()).entrySet(), "none"),
+                        listed(new TreeMap<>(grant.daily()).entrySet(), "none")
+                                + (grant.daily().isEmpty() ? "" : " in " + grant.zone()),
                         stateOf(token));
             }
             common.print(
@@ -214,7 +241,8 @@ final class TokenCommand extends BaseCommand {
             ArrayNode today;
             try (LedgerAccess ledger = LedgerAccess.open(common.dir());
                     var session = new ClientSession(ledger, ledger.defaultMember())) {
-                today = new DailyLimits(token.sha256(), token.grant().daily())
+                today = DailyLimits.of(
+                                token.sha256(), token.grant(), ledger.genesis().timing())
                         .standing(ledger.defaultMember(), session.proofBundle(timeout.deadline()), _ -> true);
             }
             var table = new TextTable().row("ASSET", "LIMIT", "USED", "LEFT", "RESETS");

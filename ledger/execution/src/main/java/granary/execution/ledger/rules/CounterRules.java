@@ -15,15 +15,16 @@ final class CounterRules {
         for (int i = 0; i < claim.charges().size(); i++) {
             Charge charge = claim.charges().get(i);
             var key = RecordKey.OfCounters.holding(claim.member(), charge.counter());
-            DailyCounters today = DailyCounters.at(context.ledgerMillis(), key, context.find(key));
-            long total = today.totalOf(charge.counter());
-            if (charge.amount() > 0 && charge.amount() > charge.limit() - total) {
+            DailyCounters group = DailyCounters.at(context.ledgerMillis(), key, context.find(key));
+            DailyCounters.Counter counter = group.on(charge.day().runningAt(context.ledgerMillis()), charge.counter());
+            if (charge.amount() > 0 && charge.amount() > charge.limit() - counter.total()) {
                 return Outcome.OVER_LIMIT;
             }
-            if (charge.amount() > 0 && total == 0 && today.counters().size() == DailyCounters.MAX_IN_GROUP) {
+            if (charge.amount() > 0 && !group.hasRoomFor(charge.counter())) {
                 return Outcome.REGISTER_FULL;
             }
-            context.put(today.with(charge.counter(), Math.max(0, total + charge.amount())));
+            long total = Math.max(0, counter.total() + charge.amount());
+            context.put(group.with(new DailyCounters.Counter(counter.name(), total, counter.endsMillis())));
         }
         return Outcome.SETTLED;
     }

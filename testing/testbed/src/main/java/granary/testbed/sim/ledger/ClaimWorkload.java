@@ -4,6 +4,7 @@ import granary.client.answer.KeyLogReading;
 import granary.protocol.codec.Bytes;
 import granary.protocol.crypto.Signer;
 import granary.protocol.keys.Charge;
+import granary.protocol.keys.ChargeDay;
 import granary.protocol.keys.Claim;
 import granary.protocol.keys.Fingerprint;
 import granary.protocol.keys.KeyLog;
@@ -110,7 +111,7 @@ public final class ClaimWorkload {
                 new Fingerprint(random.nextLong(), 0),
                 Bytes.wrap(detail));
         Claim claim =
-                bare.withCharges(charges(new SplittableRandom(bare.fingerprint().high())));
+                bare.withCharges(charges(new SplittableRandom(bare.fingerprint().high()), world.wallMillis()));
         TransactionId id = TransactionId.at(world.wallMillis(), random);
         if (random.nextInt(4) == 0) {
             return keys.claimed(TransactionBody.note(keys.genesis(), id, claim), claimant, claimant);
@@ -123,11 +124,14 @@ public final class ClaimWorkload {
     }
 
     /** Draws from a generator of its own, so that a seed's other draws do not depend on it. Two of the counters share a group. */
-    private static List<Charge> charges(RandomGenerator random) {
+    private static List<Charge> charges(RandomGenerator random, long nowMillis) {
+        // Days of four seconds end within a run, and those of a signer that disagrees overlap the others.
+        long beginsMillis = nowMillis - (nowMillis + (random.nextInt(5) == 0 ? 1000 : 0)) % 4000;
         return Stream.generate(() -> new Charge(
                         128L * random.nextInt(-1, 2),
                         random.nextInt(20) == 0 ? Long.MAX_VALUE : random.nextInt(-3, 8),
-                        random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(40)))
+                        random.nextInt(10) == 0 ? Long.MAX_VALUE : random.nextInt(40),
+                        new ChargeDay(beginsMillis, beginsMillis + 4000)))
                 .limit(random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0)
                 .toList();
     }
