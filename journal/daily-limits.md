@@ -13,6 +13,9 @@ The four levels became a set. A request's class names the right that admits it, 
 - Every right includes reading. A payer that cannot ask what became of its key cannot retry safely, and `--accounts` already narrows what it sees.
 - A new token's file has `rights` where the old has `may`. So an older gateway refuses the token, where it would otherwise ignore the daily limit.
 
+A token that signs used to have no limit unless its maker thought of one. `token create` now wants one of `--accounts`, `--ceiling`, `--daily` and `--expires`, or else `--unlimited`.
+Demanding all of them would have broken the guides' own commands, and a token that opens or freezes accounts can have only the last. Stored tokens are read as before.
+
 ## Who counts
 
 | Option | Verdict |

@@ -64,7 +64,7 @@ def move_in(cluster: Cluster, node: str, port: int) -> Pod:
 
 
 def create_token(cluster: Cluster, name: str) -> str:
-    token = subprocess.check_output([*TOKEN_COMMAND, "create", name, "--may", "pay", "--dir", MEMBER, "--json"])
+    token = subprocess.check_output([*TOKEN_COMMAND, "create", name, "--may", "pay", "--expires", "+1d", "--dir", MEMBER, "--json"])
     cluster.set_secret("gateway-tokens", Path("token"), *(MEMBER / "gateway/tokens").iterdir())
     return str(json.loads(token)["token"])
 

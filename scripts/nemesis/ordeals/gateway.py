@@ -81,7 +81,7 @@ def crowded_memory(story):
     office, cursor = payer.office(MEMBER), story.final(f"/v1/members/{BANK}")["entries"]
     for _ in range(STATEMENT_ENTRIES // 8000):
         office.final("/v1/transfers/bulk?wait=30", {"transfers": [payer.row(LONG_REFERENCE)] * 8000}, story.ref())
-    bearers = [token(office, name, "--may", "sign") for name in ("first", "second")]
+    bearers = [token(office, name, "--may", "sign", "--unlimited") for name in ("first", "second")]
     long_attribute = pain_001(story.ref(), {story.ref(): [["transfer", payer.payer, payer.payee, 1]]}).replace(
         "<Document ", f'<Document xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:schemaLocation="{"a " * 7 * MIB}" ')
     statement = f"/v1/accounts/{payer.payee}/statement?format=camt.053&wait=120"

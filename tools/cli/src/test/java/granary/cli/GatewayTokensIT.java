@@ -90,7 +90,7 @@ class GatewayTokensIT extends GatewayFixture {
                 "rekey", List.of("{'type': 'rekey', 'account': 73, 'keys': ['%s']}".formatted(keyOf(70))));
 
         byRight.forEach((right, own) -> {
-            GatewayCaller caller = callerWith("only-%s --may %s".formatted(right, right));
+            GatewayCaller caller = callerWith("only-%s --may %s --unlimited".formatted(right, right));
             byRight.values().stream()
                     .flatMap(List::stream)
                     .filter(other -> !own.contains(other))
@@ -107,6 +107,21 @@ class GatewayTokensIT extends GatewayFixture {
                 .wasBadInput("certain accounts");
         terminal.offline("gateway token create wide --may pay,rekey --ceiling UNIT@0=1")
                 .wasBadInput("may not rekey");
+    }
+
+    @Test
+    void aTokenThatSignsNeedsALimitOrToBeCalledUnlimited() {
+        var terminal = new Terminal(network.dir());
+
+        for (String right : List.of("sign", "pay", "route", "open", "freeze", "issue", "rekey", "read,pay")) {
+            terminal.offline("gateway token create bare --may " + right).wasBadInput("--unlimited");
+        }
+        terminal.offline("gateway token create bare --may pay --unlimited --accounts 1")
+                .wasBadInput("either");
+        terminal.offline("gateway token create bare --may pay --daily UNIT@0=1").wasBadInput("--zone");
+        terminal.offline("gateway token create bare --may pay --daily UNIT@0=1 --zone Kansas")
+                .wasBadInput("Kansas");
+        terminal.offline("gateway token create bare --may rekey --expires +1h").done();
     }
 
     @Test
@@ -151,7 +166,7 @@ class GatewayTokensIT extends GatewayFixture {
                 .ok();
 
         lender.operate(release).problem("not-granted");
-        callerWith("payer --may pay").operate(release).problem("not-granted");
+        callerWith("payer --may pay --unlimited").operate(release).problem("not-granted");
         gateway.operate(release).ok();
     }
 

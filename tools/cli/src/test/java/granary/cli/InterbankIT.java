@@ -197,7 +197,8 @@ class InterbankIT extends GatewayFixture {
     @Test
     void withoutARouteEveryWayOfPayingSaysWhatToDo() throws IOException {
         Files.writeString(north.terminal.dir().resolve("pay.csv"), payments(1, "1.00"));
-        Reply refused = north.caller("pay --may sign").signed(TRANSFERS, transfer(north.customer, south.customer, "1"));
+        Reply refused = north.caller("pay --may sign --unlimited")
+                .signed(TRANSFERS, transfer(north.customer, south.customer, "1"));
 
         north.pay(south.customer, "1.00", "").wasBadInput("no route from " + north.asset, "granary route add");
         north.terminal.run("pay ~/pay.csv").wasStoppedInDoubt("line 2", "granary route add");
@@ -326,9 +327,9 @@ class InterbankIT extends GatewayFixture {
         long out = south.funded(savings, " --owner route", "500.00");
         long saver = south.open(savings, "");
         south.terminal.run("route add --in %d --out %d", south.in, out).done();
-        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route"));
+        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route --unlimited"));
         north.addRoute(south.in, out, south.url()).done();
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, place -> transfer(north.customer, place == 0 ? saver : south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -372,7 +373,7 @@ class InterbankIT extends GatewayFixture {
     void anOwnerThatIsAwayHoldsUpNoPaymentWithinTheBank() throws IOException {
         south.offerRouteTo(north);
         long neighbour = north.open(north.asset, "");
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String file = BankMessage.paying(
                         code + "-away",
                         north.customer,
@@ -406,7 +407,7 @@ class InterbankIT extends GatewayFixture {
             north.terminal.run("route add --in %d --out %d", in, out).done();
             payees.add(south.open(money, ""));
         }
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(5, place -> transfer(north.customer, place < 4 ? payees.get(place) : 7, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -427,7 +428,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aReplicaThatLosesTheOpeningKeepsToTheWinnersRoutes() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller sibling = north.caller("pay --may sign");
+        GatewayCaller sibling = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         sibling.signed(BULK, orders).ok();
         Terminal folder = Terminal.ofMember(dir.resolve("replica"), network, north.member);
@@ -478,8 +479,8 @@ class InterbankIT extends GatewayFixture {
         south.terminal
                 .run("route add --in %d --out %d", south.in, outs.getLast())
                 .done();
-        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route"));
-        GatewayCaller caller = north.caller("pay --may sign");
+        Files.writeString(north.terminal.dir().resolve("token"), south.token("both --may route --unlimited"));
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, place -> transfer(north.customer, place == 0 ? saver : south.customer, "1.00"));
         var signatures = new AtomicInteger();
         HttpServer healthy = delaying(south.url(), Duration.ZERO, signatures::incrementAndGet);
@@ -510,7 +511,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aPayersRekeyWhileTheOwnerIsAskedEndsNoTransfer() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -554,7 +555,7 @@ class InterbankIT extends GatewayFixture {
     /** B2374. */
     @Test
     void aKeyFileThatCannotBeReadCostsAGatewayOnlyThatKey() throws IOException {
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         north.terminal.offline("key new later").done();
         long later = north.funded(north.asset, " --owner later", "1.00");
         for (char name = 'a'; name <= 'z'; name++) {
@@ -602,7 +603,7 @@ class InterbankIT extends GatewayFixture {
 
         north.pay(south.customer, "1.00", id).done();
         north.pay(south.customer, "1.00", id).done();
-        north.caller("pay --may sign")
+        north.caller("pay --may sign --unlimited")
                 .signed(BULK, bulk(2, _ -> transfer(north.customer, south.customer, "1.00")))
                 .ok();
 
@@ -613,7 +614,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aGatewayThatLacksARouteOrItsTokenLeavesABulkForOneThatHasThem() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -713,7 +714,7 @@ class InterbankIT extends GatewayFixture {
         String outdated = Files.readString(routes);
         south.offerRouteTo(north);
         String current = Files.readString(routes);
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, _ -> transfer(north.customer, south.customer, "1.00"));
         caller.signed(BULK, orders).ok();
         openWithoutPaying(caller, code, orders);
@@ -751,7 +752,7 @@ class InterbankIT extends GatewayFixture {
         south.offerRouteTo(north);
         long poor = north.open(north.asset, "");
         long empty = south.open(south.asset, " --owner route");
-        GatewayCaller caller = north.caller("pay --may sign");
+        GatewayCaller caller = north.caller("pay --may sign --unlimited");
         String orders = bulk(2, place -> transfer(place == 0 ? poor : north.customer, south.customer, "200.00"));
         caller.signed(TRANSFERS, transfer(north.customer, south.customer, "1.00"))
                 .ok();
@@ -861,8 +862,8 @@ class InterbankIT extends GatewayFixture {
     void aRoutesOwnerThatIsSlowHoldsUpNoOtherSendersFile() throws IOException {
         south.offerRouteTo(north);
         long neighbour = north.open(north.asset, "");
-        GatewayCaller exports = north.caller("exports --may sign");
-        GatewayCaller payroll = north.caller("payroll --may sign");
+        GatewayCaller exports = north.caller("exports --may sign --unlimited");
+        GatewayCaller payroll = north.caller("payroll --may sign --unlimited");
         var asked = new CompletableFuture<Void>();
         HttpServer slow = delaying(south.url(), Duration.ofSeconds(12), () -> asked.complete(null));
         north.addRoute(
@@ -907,8 +908,8 @@ class InterbankIT extends GatewayFixture {
     void anotherSendersFileIsPaidWhileARoutesOwnerIsBeingAsked() throws IOException {
         south.offerRouteTo(north);
         long neighbour = north.open(north.asset, "");
-        GatewayCaller exports = north.caller("exports --may sign");
-        GatewayCaller payroll = north.caller("payroll --may sign");
+        GatewayCaller exports = north.caller("exports --may sign --unlimited");
+        GatewayCaller payroll = north.caller("payroll --may sign --unlimited");
         var asked = new CompletableFuture<Void>();
         // This runs on the owner's thread, which thus answers only once the other file has been paid.
         CompletableFuture<Reply> local = asked.thenApply(
@@ -957,7 +958,7 @@ class InterbankIT extends GatewayFixture {
     @Test
     void aBankThatMakesItsPaymentsHasMoreSignedThanItsAllowance() throws IOException {
         south.offerRouteTo(north);
-        GatewayCaller exports = north.caller("exports --may sign");
+        GatewayCaller exports = north.caller("exports --may sign --unlimited");
 
         for (String messageId : List.of("first", "second")) {
             Reply reply = exports.payFile("?wait=120", cents(messageId, 10_000, south.customer))
@@ -1008,7 +1009,7 @@ class InterbankIT extends GatewayFixture {
         Files.writeString(
                 north.terminal.dir().resolve("token"),
                 south.token("daily --may route --daily %s=100 --zone UTC".formatted(south.asset)));
-        GatewayCaller payer = north.caller("pay --may pay");
+        GatewayCaller payer = north.caller("pay --may pay --unlimited");
         long empty = north.open(north.asset, "");
 
         payer.signed(TRANSFERS, transfer(north.customer, south.customer, "20")).ok();
@@ -1129,7 +1130,7 @@ class InterbankIT extends GatewayFixture {
         var unpaid = new TransactionBody(
                 fair.networkTag(), fair.id(), reserve, List.of(south.key), fair.operations(), Bytes.EMPTY);
 
-        Reply signed = ask(south.caller("thief --may route"), south.key, unpaid);
+        Reply signed = ask(south.caller("thief --may route --unlimited"), south.key, unpaid);
         south.terminal.run("account rekey %d --owner route", reserve).done();
         if (signed.status() == 200) {
             byte[] bytes =
@@ -1313,11 +1314,13 @@ class InterbankIT extends GatewayFixture {
         var request = Map.of(
                 "draft", JsonMapper.shared().readTree(south.terminal.dir().resolve("opening.json")));
 
-        north.caller("onboarding --may open").signed("/v1/drafts/sign", request).problem("not-granted");
-        JsonNode consented = north.caller("treasury --may open,issue")
+        north.caller("onboarding --may open --unlimited")
+                .signed("/v1/drafts/sign", request)
+                .problem("not-granted");
+        JsonNode consented = north.caller("treasury --may open,issue --unlimited")
                 .signed("/v1/drafts/sign", request)
                 .ok();
-        JsonNode signed = south.caller("onboarding --may open")
+        JsonNode signed = south.caller("onboarding --may open --unlimited")
                 .signed("/v1/drafts/sign", Map.of("draft", consented.get("draft")))
                 .ok();
         Files.writeString(

@@ -20,7 +20,7 @@ class PausedGatewayIT extends GatewayFixture {
         }
 
         // The gateway may be about to close the old connection as idle.
-        try (GatewayCaller caller = callerWith("later --may sign")) {
+        try (GatewayCaller caller = callerWith("later --may sign --unlimited")) {
             caller.signed(TRANSFERS + "?wait=120", transfer(1, 2, "4")).ok();
             assertThat(caller.balance(2)).isEqualTo(Long.toString(OPENING + 7));
         }

@@ -24,7 +24,7 @@ abstract class ReplicasFixture extends GatewayFixture {
     @BeforeAll
     void startReplicas(@TempDir Path dir) throws IOException {
         member = Terminal.ofMember(dir.resolve("member"), network, MEMBER);
-        spareToken = member.offline("gateway token create spare --may sign")
+        spareToken = member.offline("gateway token create spare --may sign --unlimited")
                 .json(ExitCode.DONE)
                 .get("token")
                 .asString();

@@ -123,6 +123,12 @@ final class TokenCommand extends BaseCommand {
         @Nullable
         String expires;
 
+        @Option(
+                names = "--unlimited",
+                description =
+                        "Let it sign for any account and amount, for ever. A token that signs needs this or a limit.")
+        boolean unlimited;
+
         @Override
         public Integer call() {
             if (rights.isEmpty() || rights.contains(Permission.NONE)) {
@@ -137,12 +143,24 @@ final class TokenCommand extends BaseCommand {
             }
             Optional<Instant> end =
                     Optional.ofNullable(expires).map(time -> TimeArgument.ahead(time, System.currentTimeMillis()));
+            requireLimitsOrUnlimited(grant, grant.isLimited() || end.isPresent());
             GatewayConfig config = GatewayConfig.of(common.dir());
             LedgerAccess.open(common.dir()).close();
             var _ = GatewayData.operatorToken(config);
             String token = config.tokens().create(name, grant, end);
             common.print(Map.of("name", name, "token", token), token);
             return ExitCode.DONE;
+        }
+
+        private void requireLimitsOrUnlimited(TokenGrant grant, boolean hasLimit) {
+            if (unlimited && hasLimit) {
+                throw new SetupException("give either --unlimited or limits");
+            }
+            if (!unlimited && !hasLimit && grant.rights().stream().anyMatch(Permission::signs)) {
+                throw new SetupException(
+                        "whoever got this token could have anything signed that its rights allow, for ever."
+                                + " Limit it with --accounts, --ceiling, --daily or --expires, or say --unlimited");
+            }
         }
 
         /** There is no default, since a server's own zone is seldom that of its users. */
